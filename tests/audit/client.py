@@ -7,7 +7,14 @@ from urllib.parse import parse_qsl, urlparse
 
 from tests.audit import stamps
 from tests.audit.stamps import PAGE, PER_PAGE, SECTOR
-from tests.audit.wire import Wire, export_name
+from tests.harness.nbd_client import READ, TRIM, WRITE, NbdClient, export_name
+
+COMMANDS = {"read": READ, "write": WRITE, "zero": WRITE, "trim": TRIM}
+PATIENCE_S = 90
+
+
+def dial(uri):
+    return NbdClient(uri, PATIENCE_S, export_name(uri).encode())
 
 
 class Log:
@@ -35,7 +42,7 @@ class Client:
         """Returns the disk's size in pages, or 0 on giving up."""
         while not self.wire and not give_up():
             try:
-                self.wire = Wire(self.uri)
+                self.wire = dial(self.uri)
             except OSError:
                 time.sleep(0.05)
         return self.wire.size // PAGE if self.wire else 0
@@ -66,12 +73,12 @@ class Client:
         payload = stamps.contents(cookie, first, count) if op == "write" else bytes(count * SECTOR * (op == "zero"))
         sent[cookie] = request
         self.log.note("request", id=cookie, vm=self.vm, op=op, first=first, count=count)
-        self.wire.send(op, cookie, first * SECTOR, count * SECTOR, payload)
+        self.wire.send(COMMANDS[op], first * SECTOR, count * SECTOR, payload, cookie)
 
     def _receive(self, sent, answers):
         cookie, error = self.wire.next_reply()
         op, first, count = sent[cookie]
-        saw = stamps.authors(self.wire.take(count * SECTOR), first) if op == "read" and not error else None
+        saw = stamps.authors(self.wire.receive(count * SECTOR), first) if op == "read" and not error else None
         self.log.note("answer", id=cookie, error=error, saw=saw)
         answers[cookie] = (error, saw)
 

@@ -18,10 +18,10 @@ import time
 import traceback
 from urllib.parse import parse_qsl, urlparse
 
-from tests.audit.client import Log
+from tests.audit.client import PATIENCE_S, Log
 from tests.audit.lanes import LANES, Lane
 from tests.audit.memory import Memory, compile_accesses
-from tests.audit.wire import PATIENCE_S, export_name
+from tests.harness.nbd_client import export_name
 
 BURSTS_S = 0, 0.0005  # One store to each page, or as many as fit.
 

@@ -9,12 +9,12 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from tests.audit.check import HOLD_S
-from tests.audit.client import Client
+from tests.audit.client import COMMANDS, Client, dial
 from tests.audit.limits import saved
 from tests.audit.rig import MIB
 from tests.audit.stages import during, pool_pages, populate, serves, sweep
 from tests.audit.stamps import PER_PAGE
-from tests.audit.wire import Wire
+from tests.harness.nbd_client import TRIM, WRITE
 
 
 def resident_mib(node):
@@ -35,10 +35,10 @@ def admit_thinnest(rig, name):
 def free_everything(rig, uri):
     """As `swapon --discard` does. These requests are too long for the history."""
     rig.expect(serves(uri, 120), "the thin VM does not serve")
-    wire = Wire(uri)
+    wire = dial(uri)
     with closing(wire.socket):
         for offset in range(0, wire.size, 1024 * MIB):
-            wire.send("trim", 1, offset, 1024 * MIB)
+            wire.send(TRIM, offset, 1024 * MIB)
             rig.expect(wire.next_reply()[1] == 0, "a trim was refused")
 
 
@@ -81,11 +81,11 @@ def flood(uri):
         payload = random.randbytes(MIB) if op == "write" else b""
         with suppress(OSError):
             while not stop.is_set():
-                wire.send(op, 1, random.randrange(8) * MIB, len(payload) or 8 * MIB, payload)
+                wire.send(COMMANDS[op], random.randrange(8) * MIB, len(payload) or 8 * MIB, payload)
 
     with suppress(OSError):
         while len(wires) < 40:
-            wires.append(Wire(uri))
+            wires.append(dial(uri))
     senders = [threading.Thread(target=send, args=(wire, ("read", "write")[n % 2])) for n, wire in enumerate(wires)]
     for sender in senders:
         sender.start()
@@ -107,10 +107,10 @@ def flooding_neighbour(rig):
     rig.add_vm("quiet", 0, 1)
     hogs = [rig.admit(name, 0, 16) for name in ("hog0", "hog1")]
     for uri in hogs:
-        wire = Wire(uri)
+        wire = dial(uri)
         with closing(wire.socket):
             for offset in range(0, wire.size, MIB):
-                wire.send("write", 1, offset, MIB, random.randbytes(MIB))
+                wire.send(WRITE, offset, MIB, random.randbytes(MIB))
                 wire.next_reply()
     before = resident_mib(host)
     for first, absent in enumerate(["", "pool/*", "pool/[012]"]):

@@ -6,11 +6,11 @@ import re
 import signal
 import time
 
+from tests.audit.client import dial
 from tests.audit.lanes import LANES
 from tests.audit.memory import Memory
 from tests.audit.stages import during, populate
 from tests.audit.stamps import PAGE
-from tests.audit.wire import Wire
 
 
 def await_filled(rig, *names):
@@ -127,7 +127,7 @@ def least_quota(rig):
 
 def admits_client(uri):
     try:
-        Wire(uri).socket.close()
+        dial(uri).socket.close()
         return True
     except OSError:
         return False
@@ -137,7 +137,7 @@ def one_kind(rig):
     """A disk with a page or a client takes no guest. A VM that has had a guest takes no client, also after a lost disk."""
     populate(rig)
     rig.add_vm("empty", 0, 1)
-    client = Wire(rig.uris["empty"])
+    client = dial(rig.uris["empty"])
     rig.expect(refusal(rig, "empty", 64), "a guest was given a disk that has a client")
     client.socket.close()
     rig.keep_disks("host/0")

@@ -8,7 +8,6 @@ import subprocess
 import threading
 import time
 from contextlib import contextmanager
-from pathlib import Path
 from urllib.parse import urlencode
 
 from tests.audit import network
@@ -17,6 +16,7 @@ from tests.audit.node import Node
 from tests.audit.record import sample_status
 from tests.audit.stamps import PAGE
 from tests.audit.tenant import Tenant
+from tests.harness.cluster import Cluster
 from tests.harness.processes import TIERSWAP, module_command
 
 MIB = 1 << 20
@@ -31,13 +31,10 @@ class Rig:
         self.stopped = threading.Event()
 
     def start(self, pool_nodes=4, pool_nvm="64MiB", host_nvm="8MiB", sharing="none", options=()):
-        self.up = subprocess.Popen([TIERSWAP, "up", "--dir", self.cluster, "--hosts", "2", "--host-dram", "1MiB", "--sharing", sharing,
-                                    "--host-nvm", host_nvm, "--pool-nodes", str(pool_nodes), "--pool-node-nvm", pool_nvm,
-                                    *options], stdout=subprocess.DEVNULL, stderr=open(self.folder / "up.log", "a"))
-        listing = Path(self.cluster, "cluster.json")
-        self.wait_for("the cluster to start", listing.exists)
-        self.nodes = [Node(entry, 7000 + n if network.can_cut() else None)
-                      for n, entry in enumerate(json.loads(listing.read_text())["nodes"])]
+        self.up = Cluster(scratch=self.folder, hosts=2, host_dram="1MiB", sharing=sharing, host_nvm=host_nvm, pool_nodes=pool_nodes,
+                          pool_node_nvm=pool_nvm, words=options)
+        self.up.start()
+        self.nodes = [Node(entry, 7000 + n if network.can_cut() else None) for n, entry in enumerate(self.up.nodes.values())]
         if network.can_cut():
             network.apply(self.nodes, [])
             with self.down("*"):  # They come back under their own groups.
@@ -69,15 +66,14 @@ class Rig:
                 tenant.leave(signal.SIGKILL).join()
             node.kill()
         if self.up:
-            self.up.terminate()
-            self.up.wait()
+            self.up.stop()
 
     def _record(self, name, *arguments):
         out = self.folder / f"{name}.jsonl"
         self.recorders.append(subprocess.Popen([*module_command("tests.audit.record"), "--seconds=3600", "--out", out, *arguments]))
 
     def command(self, *words):
-        return subprocess.run([TIERSWAP, *words, "--cluster", self.cluster], capture_output=True, text=True)
+        return self.up.command(*words, check=False)
 
     def order(self, *words):
         """Runs a command that must succeed, and returns what it printed."""

@@ -6,7 +6,7 @@ import threading
 import time
 
 from tests.audit.client import Log
-from tests.audit.wire import export_name
+from tests.harness.nbd_client import export_name
 from tests.harness.processes import module_command
 
 

@@ -7,20 +7,16 @@ import random
 import re
 import select
 import signal
-import socket
-import struct
 import subprocess
 import time
-from urllib.parse import unquote
 
 from tests.campaign.history import GARBAGE, MIB, PAGE, READ, SECTOR, WRITE, ZERO, Request
 from tests.campaign.tools import now, spawn, until
+from tests.harness.nbd_client import REPLY, REPLY_MAGIC, NbdClient, export_name, header
 from tests.harness.processes import TIERSWAP
 
 NOISE = random.Random(0).randbytes(MIB + PAGE)
 ZERO_PAGE = bytes(PAGE)
-NBD_OPTION, NBD_REQUEST, NBD_REPLY = 0x49484156454F5054, 0x25609513, 0x67446698
-REPLY_BYTES = 16
 
 
 def contents(vm, page, write):
@@ -62,27 +58,16 @@ class Disk:
         self.outgoing, self.incoming = bytearray(), bytearray()
 
     def dial(self):
-        name, path = re.match(r"nbd\+unix:///(.*)\?socket=(.*)", self.vm.uri).groups()
-        self.socket, self.dialled = socket.socket(socket.AF_UNIX), now()
+        self.socket, self.dialled = None, now()
         self.outgoing, self.incoming = bytearray(), bytearray()
         try:
-            self.socket.settimeout(5)
-            self.socket.connect(unquote(path))
-            self.skip(18)
-            self.socket.sendall(struct.pack(">IQII", 3, NBD_OPTION, 1, len(name)) + name.encode())
-            self.skip(10)
+            self.socket = NbdClient(self.vm.uri, 5, export_name(self.vm.uri).encode()).socket
             self.socket.setblocking(False)
         except OSError:
             self.close()
         if self.cluster.nodes[self.vm.host].closed_to_clients:
             self.close()
         return self.socket is not None
-
-    def skip(self, count):
-        while count:
-            if not (piece := self.socket.recv(count)):
-                raise ConnectionError
-            count -= len(piece)
 
     def connected(self):
         """Dials until it succeeds. False once the run is over."""
@@ -102,7 +87,7 @@ class Disk:
         request = Request(next(self.numbers), self.vm.serial, kind, sector, sectors, now())
         self.cluster.history.requests.append(request)
         self.pending[request.number] = request
-        self.outgoing += struct.pack(">IHHQQI", NBD_REQUEST, flags, kind, request.number, sector * SECTOR, sectors * SECTOR)
+        self.outgoing += header(kind, sector * SECTOR, sectors * SECTOR, request.number, flags)
         if kind == WRITE:
             data = b"".join(contents(self.vm, page, request.number) for page in request.pages())
             self.outgoing += data[sector % 8 * SECTOR:][:sectors * SECTOR]
@@ -127,18 +112,18 @@ class Disk:
             self.close(abandoned=False)
 
     def take_replies(self, arrived):
-        while len(self.incoming) >= REPLY_BYTES:
-            magic, error, number = struct.unpack_from(">IIQ", self.incoming)
-            if magic != NBD_REPLY or number not in self.pending:
+        while len(self.incoming) >= REPLY.size:
+            magic, error, number = REPLY.unpack_from(self.incoming)
+            if magic != REPLY_MAGIC or number not in self.pending:
                 self.cluster.event("bad reply", self.vm.host, vm=self.vm.serial)
                 self.close()
                 return
             request = self.pending[number]
-            length = REPLY_BYTES + (request.sectors * SECTOR if request.kind == READ and not error else 0)
+            length = REPLY.size + (request.sectors * SECTOR if request.kind == READ and not error else 0)
             if len(self.incoming) < length:
                 return
-            if length > REPLY_BYTES:
-                places = zip(request.pages(), range(REPLY_BYTES, length, PAGE))
+            if length > REPLY.size:
+                places = zip(request.pages(), range(REPLY.size, length, PAGE))
                 request.seen = [identify(self.vm, page, self.incoming[at:at + PAGE]) for page, at in places]
             request.error, request.done = error, arrived
             del self.incoming[:length], self.pending[number]

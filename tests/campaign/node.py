@@ -1,9 +1,8 @@
-"""One daemon, with its disk and its machine."""
+"""A node of the campaign: it is supervised, its disk can hang or lose power, and all that happens to it is recorded."""
 
 import contextlib
 import copy
 import itertools
-import json
 import os
 import re
 import shutil
@@ -12,13 +11,14 @@ import struct
 import subprocess
 import threading
 import time
-import tomllib
 import urllib.request
 from pathlib import Path
 
 from tests.campaign.history import PAGE, SECTOR
 from tests.campaign.tools import now, until
-from tests.harness.processes import TIERSWAP
+from tests.harness import node
+from tests.harness.node import copy_folder, empty_folder
+from tests.harness.processes import TIERSWAP, is_stopped
 
 PROGRAMS = {"host": "host", "pool": "pool-node", "etcd": "etcd-member"}
 SUBNETS = {"host": 1, "pool": 2, "etcd": 3}
@@ -29,26 +29,22 @@ def address_of(kind, number):
     return f"127.0.{SUBNETS[kind]}.{number + 1}"
 
 
-def copy_folder(source, target):
-    shutil.rmtree(target, ignore_errors=True)
-    subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
-
-
-class Node:
+class Node(node.Node):
     folders = itertools.count()
 
     def __init__(self, cluster, kind, number, settings):
-        self.cluster, self.kind, self.number, self.name = cluster, kind, number, f"{kind}/{number}"
-        self.config = cluster.dir / "config" / f"{kind}{number}" / f"{PROGRAMS[kind]}.toml"
-        self.log = cluster.top / "logs" / f"{kind}{number}"
+        self.cluster, self.kind, self.number = cluster, kind, number
+        config = cluster.dir / "config" / f"{kind}{number}" / f"{PROGRAMS[kind]}.toml"
+        super().__init__(dict(name=f"{kind}/{number}", pid=None, argv=[TIERSWAP, PROGRAMS[kind], "--config", config],
+                              log=cluster.top / "logs" / f"{kind}{number}", data=self.new_folder("data")),
+                         group=50000 + 100 * SUBNETS[kind] + number)
         self.address = self.setting("metrics").split(":")[0]
-        self.group = 50000 + 100 * SUBNETS[kind] + number
-        self.data, self.runtime, self.sockets = self.new_folder("data"), self.new_folder("run"), self.new_folder("sockets", 0o755)
+        self.runtime, self.sockets = self.new_folder("run"), self.new_folder("sockets", 0o755)
         self.shim_files = self.new_folder("shim")
         self.configure(data=str(self.data), runtime=str(self.runtime), **settings)
         if kind == "host":
             self.configure(sockets=str(self.sockets))
-        self.process, self.metrics = None, {}
+        self.metrics = {}
         self.supervised, self.retired = False, False
         self.down = None  # The open span, until it serves.
         self.member = None  # The span that ends when it begins to leave.
@@ -73,16 +69,6 @@ class Node:
     def unsynced(self):
         return self.shim_files / "unsynced"
 
-    def setting(self, key):
-        return tomllib.loads(self.config.read_text())[key]
-
-    def configure(self, **settings):
-        text = self.config.read_text()
-        for key, value in settings.items():
-            text, count = re.subn(rf"(?m)^{key} = .*$", f"{key} = {json.dumps(value)}", text)
-            assert count == 1, key
-        self.config.write_text(text)
-
     def twin(self, data, runtime):
         """Another daemon with this node's id and keys, on other ports. The history knows nothing of it, and no cut affects it."""
         twin, tag = copy.copy(self), f"twin{next(self.folders)}"
@@ -90,6 +76,7 @@ class Node:
         twin.data, twin.runtime, twin.shim_files = data, runtime, self.new_folder("shim")
         twin.config, twin.log = self.config.with_name(f"{tag}.toml"), self.log.with_name(f"{self.log.name}-{tag}")
         twin.process, twin.down, twin.state = None, None, threading.RLock()
+        twin.argv = [*self.argv[:-1], twin.config]
         shutil.copy(self.config, twin.config)
         twin.configure(data=str(data), runtime=str(runtime), mount_note=f"{tag}.mount",
                        **{key: self.setting(key).replace(self.address, twin.address) for key in ("listen", "metrics")})
@@ -120,11 +107,10 @@ class Node:
         return {**os.environ, **shim}
 
     def start(self, supervised=True, flags=()):
-        with self.state, open(self.log, "a") as log:
+        with self.state:
             self.note("start")
             self.count_as_down()
-            self.process = subprocess.Popen([TIERSWAP, PROGRAMS[self.kind], "--config", self.config, *flags], env=self.environment(),
-                                            stdin=subprocess.DEVNULL, stdout=log, stderr=log, group=self.group, start_new_session=True)
+            super().start(*flags, env=self.environment(), stdin=subprocess.DEVNULL, start_new_session=True)
             self.supervised = supervised
 
     def count_as_down(self):
@@ -162,10 +148,8 @@ class Node:
 
     def stands_still(self):
         try:
-            tasks = list(Path(f"/proc/{self.process.pid}/task").iterdir())
-            children = [child for task in tasks for child in (task / "children").read_text().split()]
-            tasks += [task for child in children for task in Path(f"/proc/{child}/task").iterdir()]
-            return all((task / "stat").read_text().rpartition(") ")[2][0] in "TZ" for task in tasks)
+            children = [child for task in Path(f"/proc/{self.pid}/task").iterdir() for child in (task / "children").read_text().split()]
+            return all(map(is_stopped, [self.pid, *children]))
         except OSError:
             return self.ended()
 
@@ -214,10 +198,8 @@ class Node:
         """What a daemon can tell of a reboot: its runtime folder and its shared memory are empty, and what it had not synced may be gone."""
         self.note("reboot")
         self.lose_power()
-        for file in [*self.runtime.iterdir(), *self.sockets.iterdir()]:
-            if re.fullmatch(r"witness\d*", file.name) and (marker := file.read_text().strip()):
-                Path("/dev/shm", marker).unlink(missing_ok=True)
-            shutil.rmtree(file) if file.is_dir() else file.unlink()
+        super().reboot()
+        empty_folder(self.sockets)
 
     def unsynced_sectors(self):
         """For each sector that was written since the last sync, all that it has held since then. See disk.c."""
@@ -268,8 +250,7 @@ class Node:
     def put_empty_disk(self):
         self.note("empty disk")
         self.unsynced.unlink(missing_ok=True)
-        shutil.rmtree(self.data)
-        self.data.mkdir(mode=0o700)
+        self.wipe()
         self.torn_copy_age = None
 
     def blocks(self):

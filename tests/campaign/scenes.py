@@ -20,8 +20,9 @@ from tests.campaign.clients import Disk, Guest, within
 from tests.campaign.faults.common import both_ways, change_disk, stop
 from tests.campaign.faults.intruders import LEASE_WAIT_S
 from tests.campaign.history import MIB, PAGE, READ, TRIM, WRITE
-from tests.campaign.node import address_of, copy_folder
+from tests.campaign.node import address_of
 from tests.campaign.tools import now, until
+from tests.harness.node import copy_folder
 
 SCENES = {}
 ALWAYS_JUDGED = {"P6", "P7", "P8", "P9", "P10", "P19", "P20", "P53", "P89", "the campaign itself"}

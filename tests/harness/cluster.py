@@ -1,29 +1,28 @@
 """A local cluster for whole-process tests, driven only through the public interface."""
 
-import contextlib
 import json
-import os
 import shutil
 import signal
 import subprocess
 import tempfile
 from pathlib import Path
 
-from tests.harness.processes import PATIENCE_S, TIERSWAP, Pid, is_reaped, is_running, is_unlocked, run, tierswap, wait_until
+from tests.harness.node import Node, copy_folder
+from tests.harness.processes import PATIENCE_S, TIERSWAP, Pid, is_running, tierswap, wait_until
 
 
 class Cluster:
-    """`tierswap up` in a folder of its own. Options are `up`'s, as in host_nvm="32MiB".
+    """`tierswap up` in a folder of its own. Options are `up`'s, as in host_nvm="32MiB"; `words` are given to it as they are.
 
     Use it in a `with` block, or pass it to a test's enterContext() or enterClassContext().
     """
 
-    def __init__(self, folder="cluster", program=TIERSWAP, **options):
+    def __init__(self, folder="cluster", program=TIERSWAP, scratch=None, words=(), **options):
         self._program = program
-        self.scratch = Path(tempfile.mkdtemp(prefix="tierswap-"))
+        self.scratch = scratch or Path(tempfile.mkdtemp(prefix="tierswap-"))
         self.dir = self.scratch / folder
         options = {"hosts": 1, "host_dram": "8MiB", "host_nvm": "32MiB", "pool_node_nvm": "128MiB", **options}
-        self.options = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+        self.options = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()] + list(words)
         self.nodes = {}
         self._up = None
         self._restarted = []
@@ -44,7 +43,7 @@ class Cluster:
         manifest, log = self.dir / "cluster.json", self.scratch / "up.log"
         manifest.unlink(missing_ok=True)
         with log.open("a") as output:
-            self._up = subprocess.Popen([self._program, "up", "--dir", self.dir, *self.options], stderr=output)
+            self._up = subprocess.Popen([self._program, "up", "--dir", self.dir, *self.options], stdout=output, stderr=output)
         wait_until(lambda: manifest.exists() or self._up.poll() is not None, self.logs)
         assert manifest.exists(), log.read_text()
         self.read_manifest()
@@ -101,11 +100,12 @@ class Cluster:
     def config(self, name):
         return Path(self.nodes[name]["argv"][-1])
 
+    def node(self, name):
+        return Node(self.nodes[name])
+
     def signal(self, name, number):
-        if not is_reaped(pid := self.nodes[name]["pid"]):
-            with contextlib.suppress(ProcessLookupError):
-                return os.kill(pid, number)
-        raise AssertionError(f"{name} has ended by itself:{self.logs()}")
+        if not self.node(name).signal(number):
+            raise AssertionError(f"{name} has ended by itself:{self.logs()}")
 
     def kill(self, *names):
         for name in names:
@@ -115,10 +115,9 @@ class Cluster:
 
     def restart(self, *names, extra=()):
         """Does not wait for them to serve."""
-        for node in map(self.nodes.get, names):
-            with open(node["log"], "a") as log:
-                self._restarted.append(subprocess.Popen([*node["argv"], *extra], stdout=log, stderr=log))
-            node["pid"] = self._restarted[-1].pid
+        for name in names:
+            self._restarted.append(self.node(name).spawn(*extra))
+            self.nodes[name]["pid"] = self._restarted[-1].pid
 
     def crash(self, name, *losses):
         """Kills a node, calls each of `losses` with its name, and restarts it. Returns when the cluster is healthy."""
@@ -130,24 +129,21 @@ class Cluster:
 
     def wipe(self, name):
         """Empties the disk of a node that is down."""
-        shutil.rmtree(self.nodes[name]["data"])
-        os.mkdir(self.nodes[name]["data"], 0o700)
+        self.node(name).wipe()
 
     def snapshot(self, name):
         """Copies a running node's disk as of one instant, for roll_back()."""
         copy = tempfile.mkdtemp(dir=self.scratch)
         self.signal(name, signal.SIGSTOP)
-        run("cp", "-a", "--sparse=always", self.nodes[name]["data"] + "/.", copy)
+        copy_folder(self.nodes[name]["data"], copy)
         self.signal(name, signal.SIGCONT)
         return copy
 
     def roll_back(self, name, snapshot):
-        self.wipe(name)
-        run("cp", "-a", snapshot + "/.", self.nodes[name]["data"])
+        copy_folder(snapshot, self.nodes[name]["data"])
 
     def forget_uptime(self, name):
         """Does to the runtime folder of a node that is down what a reboot would."""
         runtime = self.dir / "run" / name.replace("/", "")
-        # It holds the member's ports for a moment after etcd has ended, and the next start waits for it by this lock.
-        wait_until(lambda: is_unlocked(runtime / "witness.lock"), "an etcd member's supervisor to end")
+        self.node(name).wait_for_supervisor(runtime)
         shutil.rmtree(runtime)

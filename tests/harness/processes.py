@@ -74,6 +74,11 @@ def is_unlocked(path):
     return True
 
 
+def is_stopped(pid):
+    """Whether all its threads stand still. One can run on for a moment after SIGSTOP. Raises OSError if a thread has just ended."""
+    return all((task / "stat").read_text().rpartition(") ")[2][0] in "TZ" for task in Path(f"/proc/{pid}/task").iterdir())
+
+
 def is_running(pid):
     """Whether any thread of the process is left; the first to exit already makes it a zombie."""
     if is_reaped(pid):

@@ -1,7 +1,6 @@
 BUILD ?= build
 SANITIZED := $(BUILD)-sanitized
 THREADS := $(BUILD)-threads
-RACE_CHECKED := $(BUILD)-tsan
 FUZZED := $(BUILD)-fuzz
 FUZZ_SECONDS ?= 60
 # With a base folder, all checkouts on a machine share their compiled objects.
@@ -9,7 +8,9 @@ CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-
                "-DCMAKE_CXX_COMPILER_LAUNCHER=env;CCACHE_BASEDIR=$(CURDIR);CCACHE_NOHASHDIR=1;ccache"
 NINJA := ninja $(if $(JOBS),-j$(JOBS))
 
-.PHONY: all demo demo-vm bench-live live-programs test upgrade-test audit campaign tsan fuzz format lint fingerprints deb clean guest packages guest-packages test-packages
+.PHONY: all demo demo-vm bench-live live-programs deb clean format lint fingerprints
+.PHONY: test test-all test-kernels upgrade-test audit campaign tsan fuzz
+.PHONY: test-programs sanitized threads last-release guest kernels packages guest-packages test-packages kernel-packages
 
 all: $(BUILD)/build.ninja
 	$(NINJA) -C $(BUILD) tierswap tierswap-lab
@@ -31,19 +32,34 @@ live-programs: $(BUILD)/build.ninja
 	javac -d $(BUILD)/live lab/live/Cache.java
 	ln -sf /usr/bin/redis-check-rdb $(BUILD)/live/redis-server
 
-test: all guest $(SANITIZED)/build.ninja $(THREADS)/build.ninja
-	$(NINJA) -C $(BUILD) unit_tests live-programs
-	$(NINJA) -C $(SANITIZED) tierswap tierswap-lab unit_tests fuzzers
-	$(NINJA) -C $(THREADS) tierswap
+# ONLY="cli_test Journal" runs only the jobs whose names contain one of those words.
+test: test-programs
 	@BUILD=$(BUILD) tools/run-tests $(ONLY)
 
-# A rolling upgrade under load, to this build from that of the Git revision FROM.
-upgrade-test: all test-packages
-	rm -rf $(BUILD)/earlier && mkdir $(BUILD)/earlier
-	git archive $(or $(FROM),$(error name a revision, as in FROM=HEAD~10)) | tar -x -C $(BUILD)/earlier
-	$(MAKE) -C $(BUILD)/earlier BUILD=build
-	TIERSWAP=$(abspath $(BUILD))/tierswap TIERSWAP_EARLIER=$(abspath $(BUILD))/earlier/build/tierswap \
-	  python3 -m unittest -v tests.operations.upgrade_test.RollingRestart
+# Also the slow searches.
+test-all: test-programs
+	@BUILD=$(BUILD) tools/run-tests --all $(ONLY)
+
+test-kernels: test-programs kernels
+	@BUILD=$(BUILD) tools/run-tests --kernels $(ONLY)
+
+test-programs: $(BUILD)/build.ninja guest test-packages
+	$(NINJA) -C $(BUILD) tierswap tierswap-lab unit_tests live-programs
+
+# tools/run-tests makes these three while the first tests run.
+sanitized: $(SANITIZED)/build.ninja
+	$(NINJA) -C $(SANITIZED) tierswap tierswap-lab unit_tests fuzzers
+
+threads: $(THREADS)/build.ninja
+	$(NINJA) -C $(THREADS) tierswap
+
+last-release:
+	tools/build-revision $(BUILD)
+
+# Upgrades under load, to this build from that of the Git revision FROM. By default that is the last release.
+upgrade-test: all guest test-packages
+	earlier=$$(tools/build-revision $(BUILD) $(FROM)) && TIERSWAP=$(abspath $(BUILD))/tierswap TIERSWAP_EARLIER=$$earlier \
+	  python3 -m unittest -v tests.operations.last_release_test
 
 audit: all test-packages
 	TIERSWAP=$(abspath $(BUILD))/tierswap python3 -m tests.audit.run $(ONLY)
@@ -53,9 +69,9 @@ campaign: all test-packages
 	export TIERSWAP=$(abspath $(BUILD))/tierswap; python3 -m tests.campaign.run --scenes --jobs 3; scenes=$$?; \
 	  python3 -m tests.campaign.run --seeds $(or $(SEEDS),1..6) --jobs 3 $(OPTIONS) && exit $$scenes
 
-tsan: $(RACE_CHECKED)/build.ninja
-	$(NINJA) -C $(RACE_CHECKED) tierswap tierswap-lab unit_tests
-	tools/find-races $(RACE_CHECKED)
+tsan: $(THREADS)/build.ninja
+	$(NINJA) -C $(THREADS) tierswap tierswap-lab unit_tests
+	tools/find-races $(THREADS)
 
 fuzz: $(FUZZED)/build.ninja
 	$(NINJA) -C $(FUZZED) fuzzers
@@ -69,9 +85,10 @@ format: test-packages
 	find src lab -name '*.h' -o -name '*.cc' | xargs clang-format-19 -i
 	tools/lint-python --format
 
-# The checks on Python alone, which take seconds.
+# The checks on Python and on the documents, which take seconds.
 lint: test-packages
 	tools/lint-python
+	tools/check-links
 
 # Records the formats of a version that has just been raised. UNRELEASED=1 also replaces those of
 # a version that no release has had. See docs/formats.md.
@@ -80,7 +97,7 @@ fingerprints: $(BUILD)/build.ninja
 	FINGERPRINTS=$(if $(UNRELEASED),replace,add) $(BUILD)/unit_tests --gtest_filter='Formats.*'
 
 clean:
-	rm -rf $(BUILD) $(SANITIZED) $(RACE_CHECKED) $(THREADS) $(FUZZED)
+	rm -rf $(BUILD) $(SANITIZED) $(THREADS) $(FUZZED)
 
 packages:
 	@tools/install-packages packages.txt
@@ -100,9 +117,6 @@ $(SANITIZED)/build.ninja: | test-packages
 $(THREADS)/build.ninja: | test-packages
 	$(CMAKE) -B $(THREADS) -DSANITIZE=thread
 
-$(RACE_CHECKED)/build.ninja: | test-packages
-	$(CMAKE) -B $(RACE_CHECKED) -DSANITIZE=thread
-
 $(FUZZED)/build.ninja: | test-packages
 	$(CMAKE) -B $(FUZZED) -DSANITIZE=address,undefined,fuzzer-no-link
 
@@ -110,3 +124,13 @@ $(FUZZED)/build.ninja: | test-packages
 guest: $(BUILD)/guest/initrd
 $(BUILD)/guest/initrd: $(wildcard tests/guest/*) | guest-packages
 	tests/guest/build.sh $(@D)
+
+# Debian's stock kernels, by the metapackage that names the newest of each series.
+KERNEL_6.1 := linux-image-amd64
+KERNEL_6.12 := linux-image-6.12-amd64
+kernels: $(BUILD)/kernels/6.1/initrd $(BUILD)/kernels/6.12/initrd
+$(BUILD)/kernels/%/initrd: tests/kernels/build.sh tests/kernels/init | guest kernel-packages
+	tests/kernels/build.sh $(KERNEL_$*) $(BUILD)/guest/busybox $(@D)
+
+kernel-packages: test-packages
+	@tools/install-packages tests/kernels/packages.txt

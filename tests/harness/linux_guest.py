@@ -13,16 +13,18 @@ FILES = Path(TIERSWAP).parent / "guest"
 # QEMU 7.2's emulation can crash if one processor runs while another sets up PCI devices. So guest/init starts the second.
 KERNEL_OPTIONS = "console=ttyS0 loglevel=4 panic=-1 no_timer_check maxcpus=1"
 TROUBLE = ("WRONG", "Kernel panic", "Out of memory", "I/O error", "segfault", "Oops", "BUG: Bad")
+EMULATION = ("-accel", "tcg")  # It runs anywhere.
+KVM = ("-accel", "kvm", "-cpu", "host")
 
 
 def make_guest():
-    run("make", "-s", "-C", ROOT, "guest", f"BUILD={FILES.parent}")
+    if os.access(FILES.parent, os.W_OK):  # The machines of tests/kernels cannot change the build.
+        run("make", "-s", "-C", ROOT, "guest", f"BUILD={FILES.parent}")
 
 
-def qemu_command(ram_mib):
-    """Software emulation, so that it runs anywhere."""
+def qemu_command(ram_mib, accelerator=EMULATION):
     make_guest()
-    return ["qemu-system-x86_64", "-accel", "tcg", "-smp", "2", "-m", str(ram_mib), "-nodefaults",
+    return ["qemu-system-x86_64", *accelerator, "-smp", "2", "-m", str(ram_mib), "-nodefaults",
             "-display", "none", "-serial", "stdio", "-no-reboot", "-kernel", FILES / "vmlinuz",
             "-initrd", FILES / "initrd", "-append", KERNEL_OPTIONS]
 
@@ -70,9 +72,9 @@ class Console:
 class LinuxGuest(Console):
     """Use it in a `with` block. `launcher` goes before QEMU's command line, and `options` after."""
 
-    def __init__(self, scratch, ram_mib, options, launcher=(), pass_fds=()):
+    def __init__(self, scratch, ram_mib, options, launcher=(), pass_fds=(), accelerator=EMULATION):
         self._monitor = scratch / "monitor"
-        self._argv = [*launcher, *qemu_command(ram_mib), *options, "-qmp", f"unix:{self._monitor},server=on,wait=off"]
+        self._argv = [*launcher, *qemu_command(ram_mib, accelerator), *options, "-qmp", f"unix:{self._monitor},server=on,wait=off"]
         self._pass_fds = pass_fds
 
     def __enter__(self):

@@ -68,11 +68,15 @@ def complaints(program):
         first = found[-1][0] + 1
 
 
-class PlantedBugs(unittest.TestCase):
+class ListOfBugs(unittest.TestCase):
     def test_each_bug_still_fits_its_file(self):
         for bug in BUGS.values():
             for change in changes_of(bug):
                 self.assertNotEqual(with_bug(change), (ROOT / change["file"]).read_text())
+
+
+class PlantedBugs(unittest.TestCase):
+    """These are slow, so only `make test-all` runs them."""
 
     def expect_caught(self, name):
         expected = BUGS[name]["caught_as"]

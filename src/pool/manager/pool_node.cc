@@ -221,23 +221,33 @@ struct PoolNode::Parts {
   Time started_at = kNever;
   Scope scope;
 
-  Task<Result<>> check_number();
+  Task<Result<>> claim_number();
   Task<> check_disk();
   Task<> join_pool();
   Task<> succession_loop();
 };
 
-// Without a rollback marker, a start takes the number over from whichever process has it.
-Task<Result<>> PoolNode::Parts::check_number() {
+// Without a rollback marker, a start takes the number over from whichever process has it. So it
+// first puts its certificate in the record that it has checked. Of two nodes that start with one
+// number at once, only one can.
+Task<Result<>> PoolNode::Parts::claim_number() {
   if (!options.check_number || machine.rollback_marker.read()) co_return {};
   Registry registry(machine.etcd);
+  const std::string name = node_name(options.id);
   for (Retry retry(machine.loop, tuning::kPoolNodeRegistryRetry);; co_await retry.wait()) {
-    const auto record = co_await registry.disk(node_name(options.id));
+    const auto record = co_await registry.disk(name);
     if (!record) continue;
-    if (options.check_number(record->certificate(), "")) co_return {};
-    const auto keys = co_await registry.keys(Registry::kAuthority);
-    if (!keys && !failed_with(keys, Code::corrupt)) continue;
-    co_return options.check_number(record->certificate(), keys ? keys->revocations() : "");
+    if (record->certificate() == options.certificate) co_return {};
+    if (!options.check_number(record->certificate(), "")) {
+      const auto keys = co_await registry.keys(Registry::kAuthority);
+      if (!keys && !failed_with(keys, Code::corrupt)) continue;
+      const Result<> own =
+          options.check_number(record->certificate(), keys ? keys->revocations() : "");
+      if (!own) co_return own;
+    }
+    pb::DiskRecord claimed = *record;
+    claimed.set_certificate(options.certificate);
+    if (co_await registry.swap_disk(name, *record, std::move(claimed))) co_return {};
   }
 }
 
@@ -322,7 +332,7 @@ Task<Result<>> PoolNode::start() {
                                     std::bind_front(&PoolNode::answer, this));
   if (const auto listening = server->listen(options.listen); !listening) co_return listening;
 
-  if (const auto own = co_await parts_->check_number(); !own) co_return own;
+  if (const auto own = co_await parts_->claim_number(); !own) co_return own;
   if (const auto intact = co_await disk_check.consult_registry(); !intact) co_return intact;
   co_await store.claim_extents();
   manager = std::make_unique<Manager>(machine, journal, state, store, disk_check, options);

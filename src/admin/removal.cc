@@ -65,56 +65,6 @@ std::string describe_pool_usage(const Addresses& pool, const Replies& replies) {
   return text;
 }
 
-// What giving up a pool node that has not drained would cost, going by the other nodes' statuses.
-// A host's figure says nothing while it still counts on a node that is silent or has left.
-Removal::Report describe_risk(const std::string& node, const Addresses& asked,
-                              const Replies& replies) {
-  const auto is_gone = [&](uint32_t id) { return !replies.contains(node_name(PoolNodeId{id})); };
-  uint64_t single_copy_bytes = 0;
-  std::vector<std::string> exposed;
-  std::vector<std::string>
-      unsound;  // A host counts their copies, whether or not those can be read.
-  std::vector<std::string> unheard = silent_among(asked, replies);
-  std::erase(unheard, node);
-  for (const auto& [name, reply] : replies) {
-    if (const pb::PoolNodeStatus& other = reply.pool_node_status();
-        name != node && reply.has_pool_node_status()) {
-      single_copy_bytes += other.single_copy_bytes();
-      if (!other.caught_up() || other.damaged_segments() > 0) unsound.push_back(name);
-    }
-    const pb::ShardStatus& shard = reply.host_status().shard();
-    if (reply.has_host_status() &&
-        (!shard.serving() || std::ranges::any_of(shard.reachable_pool_nodes(), is_gone)))
-      unheard.push_back(name);
-    const uint64_t bytes = shard.unreachable_pool_bytes();
-    if (bytes > 0) exposed.push_back(fmt::format("{} of {}'s pages", format_size(bytes), name));
-  }
-
-  Removal::Report risk;
-  if (!exposed.empty()) {
-    risk.push_back(fmt::format(
-        "No running pool node has a copy of {}. Those that only {} holds are lost with it.",
-        fmt::join(exposed, ", "), node));
-  } else if (unsound.empty()) {
-    risk.emplace_back("No host that answered has a page without a copy on a running pool node.");
-  }
-  if (!unsound.empty()) {
-    risk.push_back(
-        fmt::format("Copies on {} may be unreadable, damaged or missing, so {} may hold the only "
-                    "good copy of some pages, which would be lost with it.",
-                    fmt::join(unsound, ", "), node));
-  }
-  if (!unheard.empty()) {
-    risk.push_back(
-        fmt::format("{} could not be asked, so more may be at risk.", fmt::join(unheard, ", ")));
-  }
-  if (single_copy_bytes > 0) {
-    risk.push_back(fmt::format("The other pool nodes hold {} that still needs a second copy.",
-                               format_size(single_copy_bytes)));
-  }
-  return risk;
-}
-
 }  // namespace
 
 Task<Result<Removal::Report>> Removal::remove_host(RemovalOrder order) {
@@ -271,33 +221,85 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
     if (host_named(name) && !roster.retired.contains(name)) nodes->try_emplace(name, address);
   }
   nodes->insert(pool.begin(), pool.end());
-  std::set<std::string> starting;
-  const Replies replies = co_await ask_all(*nodes, status_request(), &starting);
+  const Survey survey = co_await survey_for(node, *nodes);
   if (const Result<> known = check_release(node); !known) co_return fail(known);
-  if (starting.contains(node)) {
+  if (survey.starting.contains(node)) {
     co_return fail(Code::conflict,
                    fmt::format("{} is starting, and cannot say yet whether it holds an only copy. "
                                "Repeat this once it has started, or stop it to give up its disk.",
                                node));
   }
 
-  if (order.force) {
-    const auto begun = co_await registry_.begin_pool_check(roster.pool_members, loop_.random());
-    if (!begun) co_return fail(begun);
-    check = *begun;
+  const bool is_running = survey.replies.contains(node);
+  Report report;
+  if (is_running) {
+    Result<> safe = co_await check_second_copies(order, pool);
+    if (safe) safe = co_await verify_second_copies(order, pool.at(node));
+    if (!safe) co_return fail(safe);
+    report.push_back(
+        fmt::format("Other pool nodes have read their copies of all that {} held.", node));
+  } else {
+    report = describe_risk(node, survey);
   }
-  if (replies.contains(node)) {
-    if (const auto safe = co_await check_second_copies(order, pool); !safe) co_return fail(safe);
-  }
-  Report risk = describe_risk(node, *nodes, replies);
   if (!order.force) {
     co_return fail(Code::conflict,
                    fmt::format("{} does not answer, so it cannot hand over what it holds. {} If it "
                                "is dead for good, add --force; its disk can never be used again.",
-                               node, fmt::join(risk, " ")));
+                               node, fmt::join(report, " ")));
   }
-  risk.emplace_back("Stop no other pool node while `tierswap status` shows SINGLE_COPIES.");
-  co_return risk;
+
+  const auto begun = co_await registry_.begin_pool_check(roster.pool_members, loop_.random());
+  if (!begun) co_return fail(begun);
+  check = *begun;
+  if (is_running) {
+    if (const auto safe = co_await check_second_copies(order, pool); !safe) co_return fail(safe);
+  }
+  report.emplace_back("Stop no other pool node while `tierswap status` shows SINGLE_COPIES.");
+  co_return report;
+}
+
+// If the node is silent, it is repeated until the hosts can tell what the others hold.
+Task<Survey> Removal::survey_for(std::string node, Addresses nodes) {
+  std::vector<std::string> silent_in_pool;
+  Time steady_since = loop_.now();
+  for (Retry retry(loop_, tuning::kRemovalInventoryRetry);; co_await retry.wait()) {
+    const Time asked_at = loop_.now();
+    Survey survey;
+    survey.replies = co_await ask_all(nodes, status_request(), &survey.starting);
+    std::vector<std::string> silent = silent_among(nodes, survey.replies);
+    survey.silent = {silent.begin(), silent.end()};
+    std::erase_if(silent, [](const std::string& name) { return !node_named(name); });
+    if (std::exchange(silent_in_pool, silent) != silent) steady_since = asked_at;
+    survey.steady_for = asked_at - steady_since;
+    if (survey.replies.contains(node) || survey.starting.contains(node) ||
+        !awaits_inventory(survey) || retry.is_exhausted())
+      co_return survey;
+  }
+}
+
+// For a running node. It takes about as long as reading the node's disk.
+Task<Result<>> Removal::verify_second_copies(RemovalOrder order, std::string address) {
+  const std::string node = node_name(PoolNodeId{order.id});
+  Peer peer(loop_, network_, node, std::move(address));
+  pb::Request request;
+  pb::CopyCursor& cursor = *request.mutable_verify_copies();
+  for (Retry retry(loop_, tuning::kRemovalVerifyRetry);;) {
+    const pb::Reply reply = co_await peer.call(request, tuning::kRemovalVerifyTimeout);
+    if (reply.has_copies_verified()) {
+      cursor = reply.copies_verified();
+      if (!cursor.has_after()) co_return {};
+      retry.reset();
+    } else if (failed_with(outcome(reply), Code::unreachable) && !retry.is_exhausted()) {
+      co_await retry.wait();
+    } else {
+      co_return fail(
+          Code::conflict,
+          fmt::format("{} is running, and may hold the only good copy of some pages: {}. "
+                      "Empty it first with `tierswap pool drain {}`, or stop it to give "
+                      "those up.",
+                      node, reply.error_message(), order.id));
+    }
+  }
 }
 
 // For a running node. It may not know yet that a partner has fallen silent, restarted, lost its

@@ -10,6 +10,7 @@
 
 #include <functional>
 
+#include "admin/pool_risk.h"
 #include "format/messages.pb.h"
 #include "io/loop.h"
 #include "io/network.h"
@@ -51,7 +52,9 @@ class Removal {
   Task<Result<Report>> check_host(RemovalOrder order, Addresses pool);
   Task<Result<Report>> check_pool_node(RemovalOrder order, Roster roster, Addresses pool,
                                        std::optional<Registry::Check>& check);
+  Task<Survey> survey_for(std::string node, Addresses nodes);
   Task<Result<>> check_second_copies(RemovalOrder order, Addresses pool);
+  Task<Result<>> verify_second_copies(RemovalOrder order, std::string address);
   Task<Result<bool>> has_drained_unrecorded(RemovalOrder order, Addresses pool);
   Task<Result<bool>> record_if_never_joined(PoolNodeId id, Addresses pool);
 

@@ -43,6 +43,15 @@ constexpr RetryPolicy kDrainCheckRetry{.delay = kAdminRetryDelay, .timeout = 10s
 // time would mistake a restart for death.
 constexpr RetryPolicy kRemovalAnswerRetry{.delay = kAdminRetryDelay, .timeout = 2s};
 
+// How long `pool rm` waits for the hosts' next inventories, before it says that it cannot tell what
+// a dead node would cost. A host takes one at least every 15 s.
+constexpr RetryPolicy kRemovalInventoryRetry{.delay = 500ms, .timeout = 20s};
+
+// For a few segments of a running node that `pool rm --force` has verified. The whole can take
+// hours, so one broken connection does not end it.
+constexpr Duration kRemovalVerifyTimeout = 60s;
+constexpr RetryPolicy kRemovalVerifyRetry{.delay = 1s, .max_attempts = 3};
+
 // How long `host rm --force` waits for a host that answers to serve, before it refuses.
 constexpr RetryPolicy kRemovalServingRetry{.delay = kAdminRetryDelay, .timeout = 10s};
 

@@ -12,7 +12,6 @@ import unittest
 from pathlib import Path
 
 from tests.harness.cluster import Cluster
-from tests.harness.known_bugs import known_bug
 from tests.harness.nbd_client import PAGE, NbdClient
 from tests.harness.processes import PATIENCE_S, RECOVERY_S, TIERSWAP, is_running, run, wait_until
 
@@ -213,7 +212,6 @@ class ReturningPoolNode(RetirementTest):
 
 
 class DeathJustAfterADrain(RetirementTest):
-    @known_bug("N856", "^a loss was announced")
     def test_no_loss_is_announced_where_there_is_none(self):
         cluster = self.start(pool_nodes=4)
         uri = cluster.add_vm("vm", "32MiB")

@@ -38,17 +38,20 @@ Task<> InventoryReconciler::reconcile_loop() {
 Task<> InventoryReconciler::reconcile(Link link) {
   Round& round = rounds_[link->id()];
   round = {.connection = link->writes.connections(), .began = loop_.now(), .under_way = true};
-  bool complete = catalog_.has_published();
+  const bool finds_garbage = catalog_.has_published();
+  bool is_answered = true;
   pb::Request request;
   for (pb::ListSegments& list = *request.mutable_list_segments();;) {
     const Serial horizon = uploader_.horizon();
     const pb::Reply reply =
         co_await links_.call(link, &PoolLink::writes, request, tuning::kReconcileInterval);
-    complete &= outcome(reply).has_value();
+    is_answered &= outcome(reply).has_value();
     if (outcome(reply)) compare(link->id(), decode(list.after()), reply.segments(), horizon);
     if (!reply.segments().has_more() || reply.segments().names().empty()) break;
     *list.mutable_after() = *reply.segments().names().rbegin();
   }
+  if (is_answered) link->inventory_began = round.began;
+  const bool complete = is_answered && finds_garbage;
   round.under_way = false;
   round.next = loop_.now() +
                loop_.jitter(complete ? tuning::kReconcileInterval : tuning::kReconcileRetryDelay);

@@ -30,11 +30,22 @@ uint64_t unreachable_bytes(SegmentTable& segments, const PoolLinks& links) {
   return bytes;
 }
 
+uint64_t inventory_age_ms(const PoolLinks& links, Time now) {
+  Time oldest = now;
+  for (const Link& link : links.all()) {
+    if (!link->is_up()) continue;
+    if (!link->inventory_began) return UINT64_MAX;
+    oldest = std::min(oldest, *link->inventory_began);
+  }
+  return std::chrono::ceil<std::chrono::milliseconds>(now - oldest).count();
+}
+
 }  // namespace
 
 Reporter::Reporter(Machine machine, const ShardStats& stats, const Journal& journal, Index& index,
                    const DramTier& dram, const LocalLog& local)
-    : nvm_bytes_(machine.nvm.size()),
+    : loop_(machine.loop),
+      nvm_bytes_(machine.nvm.size()),
       stats_(stats),
       journal_(journal),
       index_(index),
@@ -83,6 +94,7 @@ void Reporter::add_tiers(const PoolLinks& links, pb::ShardStatus& status) const 
   *status.mutable_pool() =
       tier_status(stats_.swaps.reads(Tier::pool), 2 * index_.segments().bytes(), granted);
   status.set_unreachable_pool_bytes(unreachable_bytes(index_.segments(), links));
+  status.set_inventory_age_ms(inventory_age_ms(links, loop_.now()));
 }
 
 void Reporter::add_counts(pb::ShardStatus& status) const {

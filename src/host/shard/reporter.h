@@ -19,6 +19,7 @@ class Reporter {
   void add_counts(pb::ShardStatus& status) const;
   pb::RecentCounters recent() const;
 
+  Loop& loop_;
   uint64_t nvm_bytes_;
   const ShardStats& stats_;
   const Journal& journal_;

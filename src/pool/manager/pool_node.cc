@@ -13,6 +13,7 @@
 #include "pool/recovery/catalog_repair.h"
 #include "pool/recovery/counter_import.h"
 #include "pool/repair/repair.h"
+#include "pool/repair/verification.h"
 #include "pool/store/changes.h"
 #include "pool/store/disk_watch.h"
 #include "registry/disk_check.h"
@@ -216,7 +217,8 @@ struct PoolNode::Parts {
   SegmentStore store;
   DiskCheck disk_check;
   std::unique_ptr<Manager> manager;
-  std::unique_ptr<Server> server;  // From when the disk has been read.
+  std::unique_ptr<Server> server;
+  bool has_read_disk = false;
   bool has_started = false;
   Time started_at = kNever;
   Scope scope;
@@ -323,14 +325,16 @@ PoolNode::PoolNode(Machine machine, PoolNodeOptions options)
 PoolNode::~PoolNode() = default;
 
 Task<Result<>> PoolNode::start() {
-  auto& [machine, options, state, journal, store, disk_check, manager, server, has_started,
-         started_at, scope] = *parts_;
+  auto& [machine, options, state, journal, store, disk_check, manager, server, has_read_disk,
+         has_started, started_at, scope] = *parts_;
   RetirementWatch retirement(machine, node_name(options.id));
   co_await retirement.first_check();
-  if (const auto opened = co_await journal.open(); !opened) co_return opened;
+  // It answers during the replay, which can take long, or `pool rm` would take it for dead.
   server = std::make_unique<Server>(machine.loop, machine.network,
                                     std::bind_front(&PoolNode::answer, this));
   if (const auto listening = server->listen(options.listen); !listening) co_return listening;
+  if (const auto opened = co_await journal.open(); !opened) co_return opened;
+  has_read_disk = true;
 
   if (const auto own = co_await parts_->claim_number(); !own) co_return own;
   if (const auto intact = co_await disk_check.consult_registry(); !intact) co_return intact;
@@ -375,9 +379,12 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request) {
     }
   }
   pb::Reply reply;
-  if (!parts_->has_started ||
-      (caller != "admin" && (parts_->manager->disk_prevents(request) ||
-                             parts_->manager->rollback_check.is_superseded()))) {
+  if (!parts_->has_read_disk) {
+    reply = error_reply({Code::unreachable, "it is still reading its disk"});
+    reply.set_is_starting(true);
+  } else if (!parts_->has_started ||
+             (caller != "admin" && (parts_->manager->disk_prevents(request) ||
+                                    parts_->manager->rollback_check.is_superseded()))) {
     reply = co_await answer_while_starting(parts_->state, parts_->store, std::move(caller),
                                            std::move(request));
     reply.set_is_starting(true);
@@ -385,6 +392,9 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request) {
     *reply.mutable_pool_node_status() = status();
   } else if (caller == "admin" && request.has_usage_of_host()) {
     *reply.mutable_host_usage() = usage_of(request.usage_of_host());
+  } else if (caller == "admin" && request.has_verify_copies()) {
+    reply = co_await verify_other_copies(parts_->machine.loop, parts_->store,
+                                         parts_->manager->query, request.verify_copies());
   } else if (const auto peer = node_named(caller)) {
     reply = co_await parts_->manager->peer_dispatcher.answer(*peer, std::move(request));
   } else {
@@ -401,7 +411,8 @@ pb::HostUsage PoolNode::usage_of(uint32_t host) const {
 pb::PoolNodeStatus PoolNode::status() const {
   pb::PoolNodeStatus status;
   if (!parts_->manager) {
-    status.set_waiting_for(parts_->server ? "etcd, to check its disk" : "its disk to be read");
+    status.set_waiting_for(parts_->has_read_disk ? "etcd, to check its disk"
+                                                 : "its disk to be read");
     return status;
   }
   const Manager& manager = *parts_->manager;

@@ -139,7 +139,7 @@ Task<> Repair::settle(std::vector<SegmentKey> keys) {
   }
   for (auto next = spare_copies.begin(); next != spare_copies.end();) {
     std::vector<Task<Done>> window;
-    while (next != spare_copies.end() && window.size() < tuning::kTrimsAtOnce)
+    while (next != spare_copies.end() && window.size() < tuning::kVerifiedSegmentsAtOnce)
       window.push_back(trim(*next++));
     co_await gather(std::move(window));
   }

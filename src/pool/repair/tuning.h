@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/units.h"
+#include "io/retry.h"
 
 namespace tierswap::tuning {
 
@@ -81,6 +82,9 @@ constexpr size_t kMaxRebalanceCandidates = 4096;
 
 // Before a node gives up a copy, it and two others each read theirs. So many are checked at once,
 // so that a slow disk does not set the pace of a drain. Each holds a segment in memory.
-constexpr size_t kTrimsAtOnce = 16;
+constexpr size_t kVerifiedSegmentsAtOnce = 16;
+// Before a forced removal is refused for a segment. A refill spoils one attempt, and a partner that
+// has just mended its copy, or kept a variant, shows that only at the next.
+constexpr RetryPolicy kCopyVerificationRetry{.delay = 100ms, .max_attempts = 10};
 
 }  // namespace tierswap::tuning

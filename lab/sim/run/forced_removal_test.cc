@@ -1,0 +1,164 @@
+// What `pool rm` knows, and says, of the pages that a node would take with it.
+#include <gtest/gtest.h>
+
+#include "admin/removal.h"
+#include "base/size.h"
+#include "format/plain.h"
+#include "rpc/server.h"
+#include "sim/faults/faults.h"
+#include "sim/run/test_script.h"
+
+namespace tierswap::sim {
+namespace {
+
+struct ForcedRemoval : testing::Test, Script {
+  struct Copy {
+    PoolServer* server;
+    uint64_t offset;
+  };
+
+  std::vector<Copy> copies_of(PageNo page) {
+    const Bytes header = Bytes(view_of(page)) + Bytes(view_of(vm().model.id()));
+    std::vector<Copy> copies;
+    for (PoolServer* server : cluster.pool()) {
+      const Disk& disk = server->computer().disk;
+      const uint64_t offset = disk.durable().read(0, disk.size()).find(header);
+      if (offset != Bytes::npos) copies.push_back({server, offset});
+    }
+    return copies;
+  }
+  // Freed space has no third copy of it.
+  PageNo page_with_two_copies() {
+    const std::vector<PageNo> pages = pages_where(&PageLocation::in_pool);
+    return *std::ranges::find_if(pages, [this](PageNo it) { return copies_of(it).size() == 2; });
+  }
+  Result<Removal::Report> remove(PoolServer& victim, bool force = true) {
+    const RemovalOrder order{.id = std::to_underlying(victim.options().id), .force = force};
+    return world.run(removal.remove_pool_node(order));
+  }
+  std::string refusal_for(PoolServer& victim, bool force = true) {
+    const auto removed = remove(victim, force);
+    EXPECT_TRUE(world.run(cluster.registry.roster())->retired.empty());
+    return removed ? "" : removed.error().message;
+  }
+
+  Removal removal{cluster.admin.process, cluster.admin.port, cluster.admin.etcd};
+};
+
+TEST_F(ForcedRemoval, OfARunningNodeFirstMendsDamageThatNoScrubHasFound) {
+  const PageNo page = page_with_two_copies();
+  const std::vector<Copy> copies = copies_of(page);
+  cluster.add_pool_node().start();
+  copies[1].server->computer().disk.flip_bit(copies[1].offset + 100);
+  copies[0].server->expect_retirement();
+  ASSERT_TRUE(remove(*copies[0].server));
+  copies[0].server->retire();
+  EXPECT_TRUE(world.run(vm().space()->swap_in(page, Need::read)));
+}
+
+TEST_F(ForcedRemoval, OfARunningNodeIsRefusedWhileOnlyItCanReadAPage) {
+  const std::vector<Copy> copies = copies_of(page_with_two_copies());
+  host.kill();  // Or it would write the page anew.
+  // No other node can take a copy.
+  for (PoolServer* server : cluster.pool()) {
+    if (server != copies[0].server && server != copies[1].server) server->kill();
+  }
+  Disk& worn = copies[1].server->computer().disk;
+  worn.on_read = [&](uint64_t, uint64_t) { worn.misread(copies[1].offset, Disk::Misread::fails); };
+  world.run_for(cluster.plan.repair_after + 5s);
+  EXPECT_TRUE(refusal_for(*copies[0].server).contains("no other node can read a good copy"));
+}
+
+// A drain waits for such a page to read right, or to be freed.
+TEST_F(ForcedRemoval, OfARunningNodeGivesUpAPageThatIsBadInBothCopies) {
+  const PageNo lost = page_with_two_copies();
+  const std::vector<Copy> copies = copies_of(lost);
+  const std::vector<PageNo> pages = pages_where(&PageLocation::in_pool);
+  cluster.add_pool_node().start();
+  for (const Copy& copy : copies) {
+    copy.server->computer().disk.flip_bit(copy.offset + 100);
+    cluster.note_bad_sector(*copy.server);
+  }
+  world.run_for(80s);
+  copies[0].server->expect_retirement();
+  ASSERT_TRUE(remove(*copies[0].server));
+  copies[0].server->retire();
+  for (const PageNo page : pages)
+    EXPECT_EQ(world.run(vm().space()->swap_in(page, Need::read)).has_value(), page != lost) << page;
+}
+
+TEST_F(ForcedRemoval, OfANodeThatIsReplayingItsJournalIsRefused) {
+  node(1).kill();
+  node(0).kill();
+  node(0).computer().disk.read_latency = 10s;
+  node(0).start();
+  world.run_for(1s);
+  EXPECT_TRUE(refusal_for(node(0)).contains("pool/0 is starting"));
+  EXPECT_EQ(node(0).status().waiting_for(), "its disk to be read");
+}
+
+// The simulator's hosts have no port for operators, so this gives the host one.
+struct RiskOfADeadNode : ForcedRemoval {
+  RiskOfADeadNode() {
+    EXPECT_TRUE(port.listen("host"));
+    const auto place = [](pb::HostRecord& record) { record.set_address("host"); };
+    EXPECT_TRUE(world.run(cluster.registry.update_host(0, place)));
+  }
+
+  ~RiskOfADeadNode() override { front.kill(); }
+
+  Task<pb::Reply> answer(std::string /*caller*/, pb::Request /*request*/) {
+    pb::Reply reply;
+    pb::ShardStatus& status = *reply.mutable_host_status()->mutable_shard() = host.shard().status();
+    if (is_of_first_release) status.clear_inventory_age_ms();
+    co_return reply;
+  }
+
+  uint64_t bytes_said_to_be_unreachable() { return host.shard().status().unreachable_pool_bytes(); }
+
+  bool is_of_first_release = false;
+  Computer front{world, "host/0"};
+  Server port{front.process, front.port, std::bind_front(&RiskOfADeadNode::answer, this)};
+};
+
+TEST_F(RiskOfADeadNode, IsNotOverstatedJustAfterADrain) {
+  PoolServer& dead = node(1);
+  cluster.add_pool_node().start();
+  heal();
+  PoolServer& leaver = node(0);
+  world.run(order_drain(cluster, leaver));
+  ASSERT_TRUE(world.run_until([&] { return leaver.status().state() == pb::PoolMember::LEFT; }));
+  dead.kill();
+  world.run_for(1s);
+  ASSERT_GT(bytes_said_to_be_unreachable(), 0);
+  const std::string said = refusal_for(dead, false);
+  EXPECT_TRUE(said.contains("No host that answered has a page without a copy")) << said;
+  EXPECT_TRUE(said.contains("has gone bad unnoticed is lost with pool/1")) << said;
+}
+
+TEST_F(RiskOfADeadNode, IsNotUnderstatedJustAfterSegmentsHaveMovedToANewNode) {
+  PoolServer& added = cluster.add_pool_node();
+  added.start();
+  const uint64_t evenly = node(0).status().used_bytes() * 3 / 4;
+  ASSERT_TRUE(world.run_until([&] { return node(1).status().used_bytes() < evenly * 9 / 8; }));
+  added.kill();
+  node(0).kill();
+  world.run_for(1s);
+  const uint64_t at_first = bytes_said_to_be_unreachable();
+  const std::string said = refusal_for(added, false);
+  world.run_for(60s);
+  ASSERT_LT(at_first, bytes_said_to_be_unreachable());
+  EXPECT_TRUE(said.contains(format_size(bytes_said_to_be_unreachable()) + " of host/0")) << said;
+}
+
+TEST_F(RiskOfADeadNode, IsUnknownIfAHostCannotTellHowOldItsInventoryIs) {
+  is_of_first_release = true;
+  node(0).kill();
+  world.run_for(1s);
+  const std::string said = refusal_for(node(0), false);
+  EXPECT_TRUE(said.contains("host/0 cannot tell")) << said;
+  EXPECT_FALSE(said.contains("No host that answered")) << said;
+}
+
+}  // namespace
+}  // namespace tierswap::sim

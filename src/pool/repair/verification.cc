@@ -1,0 +1,48 @@
+#include "pool/repair/verification.h"
+
+#include <algorithm>
+
+#include "io/gather.h"
+#include "pool/repair/tuning.h"
+#include "registry/names.h"
+#include "rpc/server.h"
+
+namespace tierswap {
+namespace {
+
+Task<bool> is_dispensable(Loop& loop, const SegmentStore& store, ReplicaQuery& query,
+                          SegmentKey key) {
+  for (Retry retry(loop, tuning::kCopyVerificationRetry);; co_await retry.wait()) {
+    const Finding finding = (co_await query.ask(std::vector{key}, true)).findings.front();
+    const bool is_gone = !store.find(key) && !store.is_pending(key);
+    if (is_gone || finding.dead || !std::ranges::all_of(finding.holders, &Holder::differs))
+      co_return true;
+    if (retry.is_exhausted()) co_return false;
+  }
+}
+
+}  // namespace
+
+Task<pb::Reply> verify_other_copies(Loop& loop, const SegmentStore& store, ReplicaQuery& query,
+                                    pb::CopyCursor cursor) {
+  std::optional<SegmentKey> key;
+  if (cursor.has_after()) key = decode(cursor.after());
+  std::vector<SegmentKey> keys;
+  while (keys.size() < tuning::kVerifiedSegmentsAtOnce && (key = store.first_after(key)))
+    keys.push_back(*key);
+
+  std::vector<Task<bool>> checks;
+  for (const SegmentKey each : keys) checks.push_back(is_dispensable(loop, store, query, each));
+  const std::vector<bool> dispensable = co_await gather(std::move(checks));
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (dispensable[i]) continue;
+    co_return error_reply({Code::conflict, "no other node can read a good copy of some pages of " +
+                                               host_name(keys[i].owner)});
+  }
+  pb::Reply reply;
+  pb::CopyCursor& next = *reply.mutable_copies_verified();
+  if (key) *next.mutable_after() = encode(*key);
+  co_return reply;
+}
+
+}  // namespace tierswap

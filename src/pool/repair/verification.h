@@ -1,0 +1,15 @@
+// Shows that this node can go without costing a page, for `tierswap pool rm --force`. A partner's
+// copy may have damage that no scrub has found, so the other nodes read theirs, and mend them from
+// this one. The command asks for a few segments at a time, so the node keeps no state for it.
+#pragma once
+
+#include "pool/repair/replica_query.h"
+
+namespace tierswap {
+
+// Fails with `conflict` unless another node has just read every good record of each of the segments
+// that come next.
+Task<pb::Reply> verify_other_copies(Loop& loop, const SegmentStore& store, ReplicaQuery& query,
+                                    pb::CopyCursor cursor);
+
+}  // namespace tierswap

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "etcd/member_config.h"
+#include "etcd/wal_follower.h"
 #include "io/linux/fd.h"
 #include "io/linux/rollback_marker_file.h"
 
@@ -10,14 +11,10 @@ namespace tierswap {
 
 // The rollback marker, and a lock on it. A supervisor holds the lock until it exits, so the next
 // start always reads that supervisor's last write.
-// While etcd runs, the marker lags behind its log. A disk that has reached such a marker may still
-// lack writes that were acknowledged, so only a marker from when etcd was stopped confirms a disk.
-// A member's counter names no machine, so that field tells the two apart.
 inline CommitCounter as_final(CommitCounter counter) {
-  counter.machine = MachineId{1};
+  counter.machine = kFinalMarker;
   return counter;
 }
-inline bool is_final(CommitCounter marker) { return marker.machine == MachineId{1}; }
 
 struct LockedMarker {
   Fd lock;

@@ -212,7 +212,7 @@ WalFile::WalFile(const fs::path& path) : file_(::open(path.c_str(), O_RDONLY | O
 
 uint64_t WalFile::length(uint64_t offset) const {
   uint64_t word = 0;
-  std::ignore = ::pread(file_.get(), &word, kWord, static_cast<off_t>(offset));
+  has_failed_ |= ::pread(file_.get(), &word, kWord, static_cast<off_t>(offset)) < 0;
   return word & ((uint64_t{1} << kLengthBits) - 1);
 }
 

@@ -56,6 +56,8 @@ class WalFile {
   bool has_record(uint64_t offset) const { return length(offset) > 0; }
   uint64_t next(uint64_t offset) const;
   std::string record(uint64_t offset) const;  // A serialized EtcdLogRecord, unless it is torn.
+  // A record's length could not be read, so the file may go on beyond what seemed its end.
+  bool has_failed() const { return has_failed_; }
   // A failure is ignored: see WalFollower::counter().
   void sync() const { ::fdatasync(file_.get()); }
 
@@ -63,6 +65,7 @@ class WalFile {
   uint64_t length(uint64_t offset) const;
 
   Fd file_;
+  mutable bool has_failed_ = false;
 };
 
 }  // namespace tierswap

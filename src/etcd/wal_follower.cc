@@ -13,6 +13,24 @@ std::optional<CommitCounter> WalFollower::counter() {
   return CommitCounter{member, file_number_ << 32 | last_record_};
 }
 
+// This follower stays with its file if it cannot open a newer one, and a new follower then finds
+// nothing. The last record has etcd's running checksum of all before it.
+std::optional<CommitCounter> WalFollower::final_marker() {
+  WalFollower fresh(member_);
+  std::optional<CommitCounter> end = fresh.counter();
+  if (!end || end != counter() || fresh.file_.has_failed()) return {};
+  end->machine = kFinalMarker;
+  end->disk_nonce = checksum(file_.record(last_record_)) | 1;
+  return end;
+}
+
+// A marker that release 0.1.0 left has no checksum.
+bool WalFollower::is_confirmed_by(CommitCounter marker) {
+  const std::optional<CommitCounter> end = final_marker();
+  return is_final(marker) && end == marker &&
+         (marker.disk_nonce == 0 || marker.disk_nonce == end->disk_nonce);
+}
+
 LogOwner WalFollower::owner() const {
   pb::EtcdLogOwner owner;
   return owner.ParseFromString(identity_) ? LogOwner{owner.member_id(), owner.cluster_id()}

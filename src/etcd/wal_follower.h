@@ -11,6 +11,12 @@
 
 namespace tierswap {
 
+// While etcd runs, the rollback marker lags behind its log. A disk that has reached such a marker
+// may still lack writes that were acknowledged, so only a *final* one, from when etcd was stopped,
+// confirms a disk. A member's counter names no machine, so that field tells the two apart.
+inline constexpr MachineId kFinalMarker{1};
+inline bool is_final(CommitCounter marker) { return marker.machine == kFinalMarker; }
+
 class WalFollower {
  public:
   explicit WalFollower(std::filesystem::path member) : member_(std::move(member)) {}
@@ -19,6 +25,11 @@ class WalFollower {
   // unless the disk fails. The counter then moves on all the same: a marker that is ahead of its
   // disk only makes the member catch up, but one that is behind could confirm an old disk.
   std::optional<CommitCounter> counter();
+  // For when etcd has stopped: the counter as a final marker, whose nonce is a checksum of the log.
+  // Empty unless this is known to be the log's end.
+  std::optional<CommitCounter> final_marker();
+  // Whether the marker is final, and this very log's.
+  bool is_confirmed_by(CommitCounter marker);
   // Zeros until counter() has found a log that names its owner.
   LogOwner owner() const;
 

@@ -15,7 +15,8 @@ namespace {
 
 using Record = pb::EtcdLogRecord;
 
-// Writes a log as etcd does. tests/etcd_campaign_test.py has etcd itself read what is rewritten.
+// Writes a log as etcd does. tests/etcd/etcd_campaign_test.py has etcd itself read what is
+// rewritten.
 struct Wal : testing::Test {
   Wal() { start_file("0-0.wal"); }
 
@@ -115,6 +116,49 @@ TEST_F(Wal, AnAdoptedLogKeepsItsEntriesAndGetsANewOwnerTermAndIncarnation) {
     EXPECT_TRUE(incarnations.insert(follower.counter().value().incarnation).second);
     EXPECT_EQ(follower.owner().member, 42U);
   }
+}
+
+TEST_F(Wal, AFinalMarkerConfirmsNoOtherLogOfTheSameOwnerAndLength) {
+  entry({1, 1});
+  entry({2, 2});
+  const CommitCounter marker = WalFollower(member).final_marker().value();
+  EXPECT_TRUE(WalFollower(member).is_confirmed_by(marker));
+
+  crc.reset();
+  start_file("0-0.wal");
+  entry({2, 1});
+  entry({2, 2});
+  ASSERT_EQ(WalFollower(member).counter(), marker);
+  EXPECT_FALSE(WalFollower(member).is_confirmed_by(marker));
+}
+
+TEST_F(Wal, AMarkerOfTheFirstReleaseConfirmsItIfItIsFinalAndEndsWithIt) {
+  entry({1, 1});
+  CommitCounter marker = WalFollower(member).counter().value();
+  EXPECT_FALSE(WalFollower(member).is_confirmed_by(marker));
+  marker.machine = MachineId{1};
+  EXPECT_TRUE(WalFollower(member).is_confirmed_by(marker));
+  entry({1, 2});
+  EXPECT_FALSE(WalFollower(member).is_confirmed_by(marker));
+}
+
+TEST_F(Wal, NoMarkerIsFinalIfTheNewestFileCannotBeOpenedOrRead) {
+  entry({1, 1});
+  WalFollower follower(member);
+  const CommitCounter before = follower.counter().value();
+  const std::filesystem::path newest = member / "wal/1-2.wal";
+  std::filesystem::create_symlink("nowhere", newest);
+  EXPECT_EQ(follower.counter(), before);
+  EXPECT_FALSE(follower.final_marker());
+
+  remove(newest);
+  create_directory(newest);
+  EXPECT_FALSE(follower.final_marker());
+  EXPECT_FALSE(WalFollower(member).final_marker());
+
+  remove(newest);
+  start_file("1-2.wal");
+  EXPECT_GT(follower.final_marker(), before);
 }
 
 }  // namespace

@@ -82,8 +82,7 @@ Result<> prepare_disk(const EtcdMemberConfig& config, EtcdOverride order) {
   const std::optional<CommitCounter> marker = locked->rollback_marker->read();
   const bool has_reached_marker =
       disk && marker && disk->incarnation == marker->incarnation && *disk >= *marker;
-  // A log that is longer than its final marker says is another one, of a former history.
-  const bool is_current = has_reached_marker && is_final(*marker) && *disk == *marker;
+  const bool is_current = marker && follower.is_confirmed_by(*marker);
 
   if (order != EtcdOverride::none && !disk)
     return fail(Code::invalid, "this member has no disk to trust; start it as usual");
@@ -119,8 +118,8 @@ Result<> prepare_disk(const EtcdMemberConfig& config, EtcdOverride order) {
   const Result<> caught_up = loop.run(
       catch_up(loop, config, *peers, self, log ? follower.owner() : LogOwner{}, is_current && log));
   if (!caught_up) return caught_up;
-  if (const std::optional<CommitCounter> counter = WalFollower(member).counter())
-    locked->rollback_marker->write(as_final(*counter));
+  if (const std::optional<CommitCounter> end = WalFollower(member).final_marker())
+    locked->rollback_marker->write(*end);
   return {};
 }
 

@@ -44,11 +44,10 @@ Result<> supervise(const EtcdMemberConfig& config, const Fd& pipe, Fd starting,
   std::optional<CommitCounter> recorded;
   const auto update_marker = [&] {
     const std::optional<CommitCounter> counter = log.counter();
-    if (!counter || counter == recorded) return counter;
+    if (!counter || counter == recorded) return;
     locked->rollback_marker->write(*counter);
     if (std::error_code ignored; !recorded) std::filesystem::remove(config.first_start, ignored);
     recorded = counter;
-    return counter;
   };
 
   LinuxLoop loop;
@@ -64,8 +63,9 @@ Result<> supervise(const EtcdMemberConfig& config, const Fd& pipe, Fd starting,
   proxy->reset();
   ::kill(*peer_proxy, SIGKILL);
   ::waitpid(*peer_proxy, nullptr, 0);
-  if (const std::optional<CommitCounter> counter = update_marker())
-    locked->rollback_marker->write(as_final(*counter));
+  update_marker();
+  if (const std::optional<CommitCounter> marker = log.final_marker())
+    locked->rollback_marker->write(*marker);
   passed_on.wait_for(tuning::kEtcdLastLinesTimeout);
   return {};
 }

@@ -95,7 +95,7 @@ Task<> jump_clock(Cluster& cluster) {
 }
 
 // The successor has a copy of the disk as it is, so nothing may be lost. The old daemon wakes once
-// the successor serves, often where it cannot hear of that.
+// the successor serves, or already while that outlasts its lease, often where it cannot hear of it.
 static Task<> start_duplicate(Cluster& cluster, bool reaches_only_minority) {
   World& world = cluster.world;
   Host& host = world.random().pick(cluster.hosts);
@@ -124,8 +124,13 @@ static Task<> start_duplicate(Cluster& cluster, bool reaches_only_minority) {
   for (const auto& [from, to] : cuts) world.fabric.cut(*from, *to);
   host.start();
 
-  for (int i = 0; i < 300 && !host.serving(); ++i) co_await world.loop.sleep(10ms);
-  if (host.serving()) {
+  for (int i = 0; i < 300 && !host.serving() && !host.outlasts_a_lease(); ++i)
+    co_await world.loop.sleep(10ms);
+  if (world.random().chance(0.5)) {
+    for (int i = 0; i < 3400 && host.outlasts_a_lease(); ++i) co_await world.loop.sleep(10ms);
+    if (host.serving()) co_await random_pause(cluster);
+  }
+  if (host.serving() || host.outlasts_a_lease()) {
     rare_path<"sim: a duplicated daemon wakes">();
     spdlog::debug("the old {} is resumed", host.name());
     old.process.resume();

@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} can change no page in the pool. See NO_THIRD_RECORD."
 
+      - alert: TierswapNoLease
+        expr: tierswap_awaits_lease > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Swap disks of {{ $labels.instance }} wait for etcd or the pool. See NO_LEASE."
+
       - alert: TierswapGuestCutOff
         expr: tierswap_cut_off_guests > 0
         for: 30s

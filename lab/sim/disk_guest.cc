@@ -16,7 +16,9 @@ DiskGuest::DiskGuest(Loop& loop, Random& random, CheckedSpace& space, GuestBehav
   scope_.spawn(run());
 }
 
+// Each of these objects is one connection.
 Task<> DiskGuest::run() {
+  co_await space_.lease().await_held();
   for (;;) {
     co_await loop_.sleep(loop_.jitter(behavior_.pause));
     if (behavior_.activity == Activity::work) co_await burst();

@@ -16,6 +16,8 @@ class Process final : public Loop {
   ~Process() override;
 
   Time now() const override { return scheduler_.now() + clock_lead_; }
+  // It takes no part in jump_clock(), so a pause and a jump back by as much are a suspend.
+  BootTime boot_time() const override { return BootTime(scheduler_.now().time_since_epoch()); }
   void post(Callback callback) override { at(now(), std::move(callback)); }
   TimerId at(Time due, Callback callback) override;
   void cancel(TimerId timer) override;

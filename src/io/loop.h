@@ -12,6 +12,10 @@ namespace tierswap {
 
 using Callback = std::move_only_function<void()>;
 
+// Unlike Time, this goes on while the machine is suspended. Leases are timed by it.
+struct BootClock {};
+using BootTime = std::chrono::time_point<BootClock, Duration>;
+
 struct TimerId {
   Time due;
   uint64_t sequence = 0;
@@ -24,6 +28,7 @@ class Loop {
   virtual ~Loop() = default;
 
   virtual Time now() const = 0;
+  virtual BootTime boot_time() const = 0;
   // For cutting long work into slices. In the simulator no time passes within a callback, so there
   // it is sometimes true early.
   virtual bool is_past(Time time) { return now() >= time; }

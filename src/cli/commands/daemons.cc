@@ -20,8 +20,10 @@ const Command kDaemons([](CLI::App& program) {
         const CLI::Option* file = program.get_subcommand("host")->get_option("--config");
         return run_host(config, file->as<std::string>(), *take_over);
       });
-  host.add_flag("--take-over", *take_over,
-                "Serve on a machine that was replaced, and give up the replacement's local pages");
+  host.add_flag(
+      "--take-over", *take_over,
+      "Move the host to this machine. Its local pages that this disk lacks are given up. "
+      "If its other daemon still runs, clients that stay connected there can read old pages");
   define_host_add(host).group("Subcommands");
   define_host_ls(host).group("Subcommands");
   define_host_set(host).group("Subcommands");

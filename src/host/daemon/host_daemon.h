@@ -6,7 +6,7 @@
 namespace tierswap {
 
 // Serves this machine's VMs for the life of the process. Returns only if it cannot start.
-// With `take_over`, it starts even on a machine that another has replaced.
+// With `take_over`, it starts even if the host last ran on another machine.
 Result<> run_host(const HostConfig& config, const std::filesystem::path& config_file,
                   bool take_over);
 

@@ -25,6 +25,7 @@ class Export final : public NbdExport {
       : shard_(shard),
         spec_(backend.space.spec()),
         mode_(mode),
+        lease_(backend.lease),
         guard_(attach::guard_path(socket)),
         listener_(std::move(listener)),
         shared_{
@@ -76,9 +77,24 @@ class Export final : public NbdExport {
     if (!co_await negotiate(*socket, client, role)) co_return;
     const Deferred leave([&] { mode_.disk_clients().remove(client); });
     co_await socket->all_sent();
+    if (!lease_.is_held() && !co_await await_lease(*socket)) co_return;
     Bytes unused(socket->input());
     socket.reset();
     co_await on_thread_.call(run_session(client.socket, std::move(unused), role));
+  }
+
+  // The client's requests stay in its socket meanwhile. False if it hangs up.
+  Task<bool> await_lease(nbd::ClientSocket& socket) {
+    const auto notify_after = [](auto event, Signal& signal) -> Task<> {
+      co_await event;
+      signal.notify();
+    };
+    Signal ended(shard_);
+    Scope waits;
+    waits.spawn(notify_after(lease_.await_held(), ended));
+    waits.spawn(notify_after(socket.hung_up(), ended));
+    while (waits.size() == 2) co_await ended.wait();
+    co_return !socket.has_hung_up();
   }
 
   // There is no wait between the last check of the VM's mode and adding this client to it, so a
@@ -135,6 +151,7 @@ class Export final : public NbdExport {
   LinuxLoop& shard_;
   const pb::VmSpec& spec_;
   VmMode& mode_;
+  Lease& lease_;
   std::string guard_;
   std::unique_ptr<UnixListener> listener_;
   size_t connections_ = 0;

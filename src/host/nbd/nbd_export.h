@@ -2,6 +2,8 @@
 // loop, which accepts clients and shakes hands with them. Their requests are served by a thread of
 // the VM's own. Destroying it ends its connections, that thread, and every task that uses the
 // space.
+//
+// A client's requests wait until the host's lease has held at some moment of its connection.
 #pragma once
 
 #include <filesystem>

@@ -9,6 +9,7 @@
 
 #include "attach/copy_guard.h"
 #include "base/deferred.h"
+#include "host/lease/tuning.h"
 #include "host/nbd/tuning.h"
 #include "io/linux/scratch_folder.h"
 #include "io/signal.h"
@@ -22,6 +23,7 @@ struct MapSpace final : SwapSpace, DirectReader, BatchWriter, ReadHints {
   explicit MapSpace(Loop& loop) : loop(loop), released(loop) {
     vm.set_name("vm0");
     vm.set_size_bytes(64 * kMiB);
+    lease.waive();
   }
 
   Task<Result<SwappedIn>> swap_in(PageNo page, Need need) override {
@@ -85,10 +87,17 @@ struct MapSpace final : SwapSpace, DirectReader, BatchWriter, ReadHints {
   }
 
   DiskBackend backend() {
-    return {*this, *this, *this, *this, *naive, {swap_out_latency, prefetches, guest_wait, stall}};
+    return {*this,
+            *this,
+            *this,
+            *this,
+            lease,
+            *naive,
+            {swap_out_latency, prefetches, guest_wait, stall}};
   }
 
   Loop& loop;
+  Lease lease{loop};
   pb::VmSpec vm;
   std::unique_ptr<Policy> naive = make_policy("naive");
   std::map<PageNo, PackedPage> pages;
@@ -186,6 +195,44 @@ TEST_F(NbdExportTest, AClientKeepsAGuestOutAndAGuestAllClients) {
   for (const uint32_t handshake : {0U, LIBNBD_HANDSHAKE_FLAG_MASK}) {
     EXPECT_EQ(nbd_aio_is_ready(Client(loop, socket, "vm0", handshake).nbd()), 0);
   }
+}
+
+struct LapsedLease : NbdExportTest {
+  LapsedLease() {
+    EXPECT_EQ(client.write(0, "a"), 0);
+    // A renewal ends the waiver, and this one has all but run out.
+    while (space.lease.is_held()) {
+      space.lease.renew(loop.boot_time() - tuning::kLeaseTerm + 10ms);
+      run_for(client, 20ms);
+    }
+  }
+  void run_for(Client& one, Duration time) {
+    for (const Time end = loop.now() + time; loop.now() < end;) one.step();
+  }
+};
+
+TEST_F(LapsedLease, AnOpenConnectionIsStillServed) { EXPECT_EQ(client.read(0, 1), "a"); }
+
+TEST_F(LapsedLease, ANewConnectionWaitsForARenewal) {
+  Client late(loop, socket);
+  const int64_t read = late.send_read(0, 1);
+  run_for(late, 200ms);
+  EXPECT_EQ(nbd_aio_command_completed(late.nbd(), read), 0);
+  EXPECT_TRUE(space.lease.is_awaited());
+  space.lease.renew(loop.boot_time());
+  EXPECT_EQ(late.finish(read), 0);
+}
+
+TEST_F(LapsedLease, ClientsThatGiveUpLeaveNeitherTheirSlotsNorTheirWrites) {
+  for (size_t i = 0; i < 2 * NbdExport::kMaxSessions; ++i) {
+    Client impatient(loop, socket);
+    ASSERT_EQ(nbd_aio_is_ready(impatient.nbd()), 1);
+    impatient.send_write(0, "b");
+    run_for(impatient, 1ms);
+  }
+  while (space.lease.is_awaited()) client.step();
+  space.lease.renew(loop.boot_time());
+  EXPECT_EQ(Client(loop, socket).read(0, 1), "a");
 }
 
 TEST_F(NbdExportTest, AppliesOverlappingUnalignedChangesInOrder) {

@@ -4,9 +4,11 @@
 // The registry may be restored from a backup, so it counts only while a majority of the pool is out
 // of reach. Each node gets the counter as soon as it is back, from here or from the registry.
 //
-// The same request carries the shard's epoch, so it also fences every earlier run of the shard.
+// The same request carries the shard's epoch, so it also fences every earlier run of the shard,
+// and a majority of the answers renews the lease.
 #pragma once
 
+#include "host/lease/lease.h"
 #include "host/pool_client/counter_labels.h"
 #include "host/pool_client/pool_links.h"
 #include "io/deadline.h"
@@ -26,7 +28,7 @@ class ProgressRecorder {
     std::function<uint32_t()> stamp;                      // See journal/sent_note.h.
   };
 
-  ProgressRecorder(Machine machine, PoolLinks& links, Disk disk);
+  ProgressRecorder(Machine machine, PoolLinks& links, Lease& lease, Disk disk);
 
   CounterLabels& labels() { return labels_; }
 
@@ -57,6 +59,7 @@ class ProgressRecorder {
     uint64_t connection = 0;  // On a later one, the node may have a new disk.
     bool is_caught_up = false;
     Time answered_at = Time::min();
+    BootTime asked_at = BootTime::min();  // For that answer.
     std::optional<Time> sending_since;
     bool has_failed = false;  // Its last answer was an error, or late.
   };
@@ -77,6 +80,7 @@ class ProgressRecorder {
 
   Loop& loop_;
   PoolLinks& links_;
+  Lease& lease_;
   Disk disk_;
   CounterLabels labels_;
   Bytes last_encoded_;  // Without its label and signature.

@@ -129,6 +129,12 @@ void LinuxLoop::post_from_any_thread(Callback callback) {
   asio::post(state_->context, std::move(callback));
 }
 
+BootTime LinuxLoop::boot_time() const {
+  timespec time{};
+  ::clock_gettime(CLOCK_BOOTTIME, &time);
+  return BootTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
 void LinuxLoop::expect_requests() { state_->busy_poll.on_request(now()); }
 
 void LinuxLoop::expect_requests_for(Duration time) { state_->busy_poll.on_request(now(), time); }

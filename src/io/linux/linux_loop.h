@@ -54,6 +54,7 @@ class LinuxLoop final : public Loop {
   boost::asio::io_context& context();
 
   Time now() const override { return std::chrono::steady_clock::now(); }
+  BootTime boot_time() const override;
   void post(Callback callback) override;
   TimerId at(Time due, Callback callback) override;
   void cancel(TimerId timer) override;

@@ -19,9 +19,10 @@ layer(launch/emulator PROGRAM tierswap-qemu USES launch)
 
 # The host daemon.
 layer(host/placement USES base)
-layer(host/swap USES format host/placement io/linux)
+layer(host/lease USES io)
+layer(host/swap USES format host/lease host/placement io/linux)
 layer(host/index USES host/placement journal)
-layer(host/pool_client USES host/index registry rpc)
+layer(host/pool_client USES host/index host/lease registry rpc)
 layer(host/store USES host/pool_client host/swap)
 layer(host/mover USES host/store)
 layer(host/recovery USES host/store)

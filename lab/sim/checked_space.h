@@ -30,6 +30,8 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
             vm_.memory.metrics};
   }
 
+  Lease& lease() const { return vm_.disk.lease; }
+
   // For a script that plays somebody other than the VM's own guest.
   MemoryBackend unchecked() const { return vm_.memory; }
 

@@ -43,6 +43,10 @@ Task<Result<>> Host::run_daemon() {
   daemon_ = std::make_unique<Daemon>(*this, computer().machine());
   const Result<> started = co_await daemon_->shard.start();
   if (!started) co_return started;
+  for (const auto& duplicate : duplicates_) {
+    if (!duplicate->vms.empty() && duplicate->vms.begin()->second.disk.lease.is_held())
+      violation("stale data: {} serves while its former machine takes new clients", name());
+  }
   is_moving_ = disk_went_back = may_lack_last_moves_ = false;
   for (const auto& [name, tenant] : tenants) {
     if (!daemon_->vms.contains(name) && !retired()) violation("lost data: {} has vanished", name);
@@ -259,6 +263,10 @@ Computer& Host::leave_duplicate() {
   is_moving_ = true;
   computer().disk.restore(old.disk.durable());
   return old;
+}
+
+void Host::silence_duplicates() {
+  for (const auto& duplicate : duplicates_) duplicate->scope.reset();
 }
 
 void Host::forget_duplicates() { duplicates_.clear(); }

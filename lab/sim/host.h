@@ -46,6 +46,7 @@ class Host final : public Node {
   // can start on a copy of its disk. When the old one is resumed, it overwrites and frees pages as
   // fast as it can.
   Computer& leave_duplicate();
+  void silence_duplicates();  // They then change no page.
   // Once their computers are killed. A network event could wake one whose computer boots again.
   void forget_duplicates();
 

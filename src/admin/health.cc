@@ -46,6 +46,9 @@ constexpr ProblemKind kHostDown{
     "good, see `tierswap host rm`.",
     true};
 constexpr ProblemKind kHostRecovering{"HOST_RECOVERING", "Bring back what it waits for.", true};
+constexpr ProblemKind kNoLease{
+    "NO_LEASE", "Bring back either. Memory guests, and clients that stayed connected, read on.",
+    true};
 constexpr ProblemKind kOutOfQuota{"OUT_OF_QUOTA", "Raise it with `tierswap vm set --quota`.", true};
 constexpr ProblemKind kOutOfRoom{
     "OUT_OF_ROOM",
@@ -214,7 +217,7 @@ class ProblemFinder {
   }
 
   void report_waiting(const pb::ShardStatus& shard) {
-    report(kHostRecovering, "waiting for " + shard.waiting_for());
+    report(shard.serving() ? kNoLease : kHostRecovering, "waiting for " + shard.waiting_for());
     if (shard.remedy() == pb::NO_REMEDY) return;
     problems.back().advice +=
         fmt::format(" If you cannot, see `tierswap host {} {}`.", verb_for(shard.remedy()),
@@ -309,6 +312,7 @@ class ProblemFinder {
 
   void examine(const pb::ShardStatus& shard) {
     if (!shard.serving()) return report_waiting(shard);
+    if (shard.awaits_lease()) report_waiting(shard);
     // Compare ids, not counts, since a host may hear of a drain before or after this view does.
     const auto is_active = [this](uint32_t id) { return active_pool_nodes_.contains(id); };
     const size_t reached = std::ranges::count_if(shard.reachable_pool_nodes(), is_active);

@@ -17,7 +17,13 @@ constexpr auto kWasReplaced =
     "this machine was replaced: its host has since been started on another, so this disk is old. "
     "Nothing was changed elsewhere. Disable this service. To move the host here instead, stop its "
     "other daemon and start this one once with --take-over, which gives up every page that is not "
-    "in the pool if anything was written on the other machine";
+    "in the pool if anything was written on the other machine. Clients that stay connected to a "
+    "daemon there can go on reading old pages";
+constexpr auto kRanElsewhere =
+    "this host last ran on another machine, or this one has a new name, and nothing shows that its "
+    "daemon has stopped. Nothing was changed elsewhere. Stop that daemon or switch its machine "
+    "off, and start this one once with --take-over. If it still runs, clients that stay connected "
+    "to it can go on reading old pages";
 
 bool lists_as_former(const pb::DiskRecord& record, uint64_t machine) {
   return std::ranges::count(record.former_machines(), machine) > 0;
@@ -156,11 +162,17 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
     add_machines_of(record);
     add_machine(furthest.machine);
     const bool replaces_another = ran_elsewhere(furthest);
-    if (replaces_another && was_replaced() && !host_.takes_over) {
+    // A disk does not say where it has run, so only the others can tell that it was moved or
+    // copied.
+    const CommitCounter recorded = furthest_of(counter_in(record), evidence_);
+    const bool has_moved =
+        ran_elsewhere(recorded.machine == MachineId::unknown ? counter_in(record) : recorded);
+    if (has_moved && !host_.takes_over) {
       // The advice would be wrong for a retired host, which its RetirementWatch is about to stop.
       const Result<Roster> roster = co_await registry_.roster();
       if (!roster || roster->retired.contains(name_)) continue;
-      co_await machine_.loop.halt(kWasReplaced);
+      co_await machine_.loop.halt(replaces_another && was_replaced() ? kWasReplaced
+                                                                     : kRanElsewhere);
     }
 
     // A crash before confirm() leaves a rollback marker that confirms the new incarnation, so the
@@ -168,6 +180,11 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
     // recorded now: from here on a blank disk counts as lost, and the other machine as replaced.
     pb::DiskRecord desired = record;
     desired.set_issued(issued);
+    // A record that does not name this machine may have gone back to before a move.
+    const bool may_have_forgotten =
+        machines_.size() > machines_.count(host_.id) && MachineId{record.machine()} != host_.id;
+    follows_another_machine |= has_moved || record.follows_another_machine() || may_have_forgotten;
+    desired.set_follows_another_machine(follows_another_machine);
     add_start_to(desired);
     CommitCounter start{.incarnation = issued, .machine = host_.id};
     start.set_unchanged_since(furthest.last_change());
@@ -228,6 +245,7 @@ Task<> DiskCheck::publish_loop() {
 // Starts from a fresh read each time, so it does not matter how an earlier swap ended.
 Task<bool> DiskCheck::publish_counter(int retries) {
   const CommitCounter seen = published_;
+  const BootTime asked_at = machine_.loop.boot_time();
   const auto stored = co_await registry_.disk(name_);
   is_unbroken_ &= stored && counter_in(*stored) >= seen;
   if (!stored) co_return false;
@@ -252,6 +270,7 @@ Task<bool> DiskCheck::publish_counter(int retries) {
   // If etcd was restored from a backup, its older record is simply overwritten.
   pb::DiskRecord desired = record;
   desired.set_issued(incarnation_);
+  desired.set_follows_another_machine(follows_another_machine);
   add_start_to(desired);
   add_to_record(desired);
   leave_for_pool(desired);
@@ -263,13 +282,16 @@ Task<bool> DiskCheck::publish_counter(int retries) {
     if (machine != host_.id && !lists_as_former(desired, std::to_underlying(machine)))
       desired.add_former_machines(std::to_underlying(machine));
   }
-  if (desired.SerializeAsString() == stored->SerializeAsString()) co_return true;
-  highest_sent = std::max(highest_sent, disk.commits);
-  const Result<> swapped = co_await swap_record(*stored, desired);
-  if (failed_with(swapped, Code::conflict) && retries > 0)
-    co_return co_await publish_counter(retries - 1);
-  if (swapped) published_ = disk;
-  co_return swapped.has_value();
+  if (desired.SerializeAsString() != stored->SerializeAsString()) {
+    highest_sent = std::max(highest_sent, disk.commits);
+    const Result<> swapped = co_await swap_record(*stored, desired);
+    if (failed_with(swapped, Code::conflict) && retries > 0)
+      co_return co_await publish_counter(retries - 1);
+    if (!swapped) co_return false;
+    published_ = disk;
+  }
+  on_accepted(asked_at);
+  co_return true;
 }
 
 }  // namespace tierswap

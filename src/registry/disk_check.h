@@ -31,7 +31,7 @@ struct DiskVerdict {
 // The machine that a host runs on. A pool node has none, since it keeps what an old disk holds.
 struct HostMachine {
   MachineId id = MachineId::unknown;
-  bool takes_over = false;  // An operator wants it to serve, although it was replaced.
+  bool takes_over = false;  // An operator wants it to serve in place of another machine.
 };
 
 class DiskCheck {
@@ -48,6 +48,14 @@ class DiskCheck {
   // If set, it is called with a change that the registry has in this incarnation, and that neither
   // this process nor an earlier one on this disk can have sent. That record is never overwritten.
   std::function<void(CommitCounter)> on_other_history;
+
+  // Called each time the registry shows that no other process has taken this one's place, with the
+  // time at which it was asked.
+  std::function<void(BootTime)> on_accepted = [](BootTime) {};
+
+  // A daemon on another machine may still have a lease. examine() sets this, and the host clears it
+  // once it has waited. It is published, so that the loss of the disk does not cut that wait short.
+  bool follows_another_machine = false;
 
   // Encodes each counter that is left for the pool, just before it is written. `is_unbroken` says
   // that the registry has answered each time since the last one, and has not gone back.
@@ -67,8 +75,9 @@ class DiskCheck {
 
   // If the rollback marker confirms the disk, keeps the incarnation and needs no registry.
   // Otherwise waits for the registry, and takes a new incarnation, which is also above `above`. It
-  // may be called again, to get past an incarnation that turned out to be taken. On a machine that
-  // was replaced, it halts the node and leaves the registry as it is.
+  // may be called again, to get past an incarnation that turned out to be taken. If the host last
+  // ran on another machine, it halts the node and leaves the registry as it is, unless it takes
+  // over.
   Task<DiskVerdict> examine(uint32_t above = 0);
 
   // Records a new incarnation in the registry, and publishes the counter there from then on. Halts

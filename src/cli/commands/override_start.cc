@@ -46,7 +46,7 @@ void define(CLI::App& host, pb::Remedy remedy, const std::string& summary) {
 
 void define_start_overrides(CLI::App& host) {
   define(host, pb::TRUST_DISK,
-         "Let a rebooted host serve, although etcd or the pool cannot confirm its disk");
+         "Let a host serve, although etcd or the pool cannot confirm its disk");
   define(host, pb::DISCARD_PAGES,
          "Let a host that lost its disk give up the pool pages that it cannot recover");
 }

@@ -2,6 +2,7 @@
 
 #include "base/rare_path.h"
 #include "format/furthest_counter.h"
+#include "host/lease/tuning.h"
 #include "host/pool_client/tuning.h"
 
 namespace tierswap {
@@ -16,9 +17,10 @@ T reached_by_majority(std::vector<T> values) {
 
 }  // namespace
 
-ProgressRecorder::ProgressRecorder(Machine machine, PoolLinks& links, Disk disk)
+ProgressRecorder::ProgressRecorder(Machine machine, PoolLinks& links, Lease& lease, Disk disk)
     : loop_(machine.loop),
       links_(links),
+      lease_(lease),
       disk_(std::move(disk)),
       labels_(machine.loop, machine.rollback_marker.sent(), disk_.stamp),
       no_progress_timer_(machine.loop),
@@ -120,14 +122,18 @@ void ProgressRecorder::count_answers() {
   std::vector<CommitCounter> counters;
   std::vector<CommitCounter> checked;
   std::vector<Time> times;
+  std::vector<BootTime> asked;
   for (const Link& link : links_.all()) {
     const Node& node = nodes_[link->id()];
     const bool counts = link->reads.responsive() && node.connection == link->reads.connections();
     counters.push_back(counts ? node.recorded : CommitCounter{});
     checked.push_back(counts ? node.checked : CommitCounter{});
     times.push_back(counts ? node.answered_at : Time::min());
+    // One that is catching up may have lost a successor's fence.
+    asked.push_back(counts && node.is_caught_up ? node.asked_at : BootTime::min());
   }
   if (counters.empty()) return;
+  lease_.renew(reached_by_majority(asked));
   labels_.note_checked(reached_by_majority(checked));
   note_recorded(reached_by_majority(counters), reached_by_majority(times));
 }
@@ -189,17 +195,21 @@ bool ProgressRecorder::passes_check(Node& node, CommitCounter counter,
   return true;
 }
 
-// One request to a node at a time, so a slow node gets fewer of them.
+// One request to a node at a time, so a slow node gets fewer of them. An idle host sends none for
+// as long as the registry renews its lease.
 Task<> ProgressRecorder::send(Link link) {
   Node& node = nodes_[link->id()];
   const auto is_behind = [&] {
     return node.recorded < wanted_ || node.answered_at < answer_wanted_since_ ||
-           !node.is_caught_up || node.connection != link->reads.connections();
+           !node.is_caught_up || node.connection != link->reads.connections() ||
+           (lease_.needs_renewal() &&
+            loop_.boot_time() >= node.asked_at + tuning::kLeaseRenewalAge);
   };
   while (link->reads.responsive() && is_behind()) {
     const CommitCounter counter = disk_.counter();
     const uint64_t connection = link->reads.connections();
     const Time began = node.sending_since.emplace(loop_.now());
+    const BootTime asked_at = loop_.boot_time();
     pb::Request request;
     *request.mutable_record_progress() = with_signature(counter);
     const pb::Reply reply =
@@ -225,6 +235,7 @@ Task<> ProgressRecorder::send(Link link) {
     node.connection = connection;
     node.is_caught_up = !reply.progress().catching_up();
     node.answered_at = loop_.now();
+    node.asked_at = asked_at;
     count_answers();
     recorded_.notify();
     if (node.recorded >= wanted_) break;  // If it is catching up, the next tick asks again.

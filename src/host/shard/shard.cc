@@ -12,6 +12,7 @@
 #include "host/recovery/branch.h"
 #include "host/recovery/disk_evidence.h"
 #include "host/recovery/recovery.h"
+#include "host/recovery/tuning.h"
 #include "host/shard/admission.h"
 #include "host/shard/reporter.h"
 #include "host/shard/secret_check.h"
@@ -26,8 +27,9 @@ namespace tierswap {
 namespace {
 
 constexpr auto kCostOfTrust =
-    "If this disk was restored from a copy, or a daemon still runs on another copy of it, guests "
-    "will read stale pages without any error. Otherwise nothing is lost.";
+    "If this disk was restored from a copy, or a daemon runs on another copy of it, now or before "
+    "this one is in reach again, guests will read stale pages without any error. Otherwise "
+    "nothing is lost.";
 constexpr auto kCostOfTrustingAnotherHistory =
     "Writes that were never answered may appear or vanish, though guests have read or freed those "
     "pages since. Nothing else is lost. To avoid that, start the host on the other copy instead.";
@@ -67,6 +69,7 @@ struct Shard::Parts {
   ShardOptions options;
   Callbacks callbacks;
   StartWait wait{machine.loop};
+  Lease lease{machine.loop};
   ShardStats stats;
   std::unique_ptr<Policy> policy = make_policy(options.policy);
   Index index{machine.loop, options.secret, *policy};
@@ -134,6 +137,7 @@ struct Shard::Parts {
   Task<DiskVerdict> examine_disk();
   void connect_to_pool(Epoch epoch);
   Task<> join_pool();
+  Task<> outlast_former_machine();
   Task<> publish_first_manifest();
   Task<bool> unless_trusted(std::string what, Task<> work);
   void serve();
@@ -359,6 +363,7 @@ Task<DiskVerdict> Shard::Parts::examine_disk() {
 }
 
 Task<Epoch> Shard::Parts::begin_epoch() {
+  disk_check.follows_another_machine = index.start_state().follows_another_machine();
   const DiskVerdict verdict = co_await examine_disk();
   const bool recovering = verdict.lost_data || is_found_old || index.start_state().recovering();
   if (recovering) spdlog::warn("this disk is old or empty; recovering what the pool holds");
@@ -380,6 +385,7 @@ Task<Epoch> Shard::Parts::begin_epoch() {
   pb::HostChange::StartState& start_state = *change.mutable_start_state();
   start_state.set_boot(last_boot + 1);
   start_state.set_recovering(recovering);
+  start_state.set_follows_another_machine(disk_check.follows_another_machine);
   const pb::HostChange::StartState& earlier = index.start_state();
   start_state.set_is_stand_in(recovering || index_writer.is_stand_in());
   start_state.set_recovered_in(recovering ? verdict.incarnation : earlier.recovered_in());
@@ -472,7 +478,7 @@ void Shard::Parts::connect_to_pool(Epoch epoch) {
   };
   const auto awaits_pool_opinion = [this] { return unconfirmed && !unconfirmed->pool; };
   progress.emplace(
-      machine, *links,
+      machine, *links, lease,
       ProgressRecorder::Disk{counter, publish, on_outrun, is_withheld, awaits_pool_opinion,
                              disk_check.on_other_history, [this] { return journal.stamp(); }});
   disk_check.encode_for_pool = std::bind_front(&CounterLabels::for_registry, &progress->labels());
@@ -543,6 +549,21 @@ Task<> Shard::Parts::join_pool() {
     co_await progress->record(machine.loop.now() + tuning::kStartRecordTimeout);
 }
 
+// A majority of the pool is fenced by now. etcd was fenced first, but may have been restored since,
+// when no pool node could tell the former machine. So it is fenced again.
+Task<> Shard::Parts::outlast_former_machine() {
+  if (!disk_check.follows_another_machine) co_return;
+  wait.set("etcd, to fence its former machine");
+  for (Retry retry(machine.loop, tuning::kRecoveryRetry); !co_await progress->record_in_registry();)
+    co_await retry.wait();
+  wait.set("the lease of its former machine to run out, which takes 33 s");
+  co_await outlast_lease(machine.loop);
+  disk_check.follows_another_machine = false;
+  // A branch records it when it ends.
+  if (!is_stepping_down && !unconfirmed) co_await record_start_state({});
+  co_await progress->record_in_registry();  // If that fails, a reboot soon after waits again.
+}
+
 // Only a memory guest that has outlived the rollback marker can tell whether this disk has its last
 // swap-outs. A recovery must be able to ask it the same, once a catalog lists this disk's pages.
 // And another copy of this disk must learn that this one was shown, even if etcd forgets that.
@@ -563,6 +584,7 @@ Task<bool> Shard::Parts::unless_trusted(std::string what, Task<> work) {
 
 void Shard::Parts::serve() {
   Loop& loop = machine.loop;
+  if (wait.is_applied(pb::TRUST_DISK) && !lease.is_held()) lease.waive();
   const SourceChooser::Limits limits{.extent_bytes = local.extent_bytes(),
                                      .max_segments = max_segments(machine.nvm.size())};
   doubts.emplace(loop, index, index_writer, local);
@@ -591,7 +613,7 @@ void Shard::Parts::serve() {
 std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
   auto vm = std::make_unique<Vm>(machine.loop, state, index_writer, dram, *reader, *writer,
                                  *promoter, stats.swaps);
-  callbacks.on_open(vm->backends(*policy, budget, eviction_window));
+  callbacks.on_open(vm->backends(*policy, budget, eviction_window, lease));
   return vm;
 }
 
@@ -624,6 +646,7 @@ Future<> Shard::Parts::record_start_state(pb::HostChange::StartState start_state
   start_state.set_boot(index.start_state().boot());
   start_state.set_is_stand_in(index.start_state().is_stand_in());
   start_state.set_recovered_in(index.start_state().recovered_in());
+  start_state.set_follows_another_machine(disk_check.follows_another_machine);
   *change.mutable_start_state() = start_state;
   index_writer.append(change);
   return index_writer.durable();
@@ -640,6 +663,7 @@ Shard::Shard(Machine machine, ShardOptions options, Callbacks callbacks) {
     parts_->is_mixed = true;
     parts_->scope.spawn(parts_->step_down(make_epoch(other.incarnation, 0), /*is_disk_old=*/true));
   };
+  parts_->disk_check.on_accepted = std::bind_front(&Lease::renew, &parts_->lease);
   parts_->disk_check.add_to_record = [this](pb::DiskRecord& record) {
     note_members(parts_->index.members(), record);
     Shown known = parts_->shown;
@@ -666,6 +690,7 @@ Task<Result<>> Shard::start() {
   if (const auto started = co_await parts_->journal.start(); !started) co_return started;
   parts_->connect_to_pool(co_await parts_->begin_epoch());
   co_await parts_->join_pool();
+  co_await parts_->outlast_former_machine();
   if (parts_->is_stepping_down) co_await Promise().future();  // The process is about to halt.
   parts_->serve();
   co_return {};
@@ -714,10 +739,22 @@ pb::ShardStatus Shard::status() const {
   *status.mutable_memory() = parts.budget.status(parts.options.stall_target);
   status.set_lacks_third_record(parts.pool->catalog.lacks_third_record());
   status.set_joins_no_pool(!parts.options.has_pool && parts.links->all().empty());
+  if (parts.lease.is_awaited()) {
+    status.set_awaits_lease(true);
+    status.set_waiting_for(
+        "etcd or a majority of the pool nodes, to serve new clients of swap disks");
+    status.set_remedy(pb::TRUST_DISK);
+    status.set_cost_of_remedy(kCostOfTrust);
+  }
   return status;
 }
 
 Result<> Shard::override_start(pb::Remedy remedy, const std::optional<std::string>& seen_cost) {
+  if (remedy == pb::TRUST_DISK && parts_->lease.is_awaited()) {
+    spdlog::warn("an operator lets swap disks take new clients without a lease");
+    parts_->lease.waive();
+    return {};
+  }
   if (parts_->admission) return fail(Code::conflict, "that does not apply: the host is serving");
   return parts_->wait.apply(remedy, seen_cost);
 }

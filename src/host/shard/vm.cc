@@ -28,9 +28,10 @@ Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, Pa
   state.guest_mark = state.guest.mark();
 }
 
-VmBackends Vm::backends(Policy& policy, MemoryBudget& budget, EvictionWindow& window) {
+VmBackends Vm::backends(Policy& policy, MemoryBudget& budget, EvictionWindow& window,
+                        Lease& lease) {
   const FrontEndMetrics metrics{stats_.swap_out_latency, stats_.prefetches, waited_, stall_};
-  return {.disk = {*this, *this, *this, *this, policy, metrics},
+  return {.disk = {*this, *this, *this, *this, lease, policy, metrics},
           .memory = {*this, *this, *this, *this, *this, budget, window, policy, metrics}};
 }
 

@@ -69,7 +69,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   Task<> shed_copies(uint64_t max_pages);
 
   // The shard's policy, budget and window are only passed on to the front ends.
-  VmBackends backends(Policy& policy, MemoryBudget& budget, EvictionWindow& window);
+  VmBackends backends(Policy& policy, MemoryBudget& budget, EvictionWindow& window, Lease& lease);
   pb::VmStatus status() const;
   pb::PageMap map(const std::function<bool(PageNo)>& in_guest) const;
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "base/histogram.h"
+#include "host/lease/lease.h"
 #include "host/swap/eviction_window.h"
 #include "host/swap/memory_budget.h"
 #include "host/swap/page_copy.h"
@@ -125,6 +126,7 @@ struct DiskBackend {
   DirectReader& direct;
   BatchWriter& batches;
   ReadHints& hints;
+  Lease& lease;
   Policy& policy;
   FrontEndMetrics metrics;
 };

@@ -10,5 +10,5 @@
     verdict.py                     judges a record, with the help of conditions.py and register.py
     scenes.py                      short, fixed stories for the promises that random faults do not reach
 
-It shares no code with the product or with tests/audit, and uses only what a client or an operator could.
+It shares no code with the product, and with tests/audit only the harness. It uses only what a client or an operator could.
 """

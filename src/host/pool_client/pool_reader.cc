@@ -43,6 +43,7 @@ struct PoolReader::Search {
   std::map<PoolNodeId, int>
       failures;  // By node: read errors in a row, with a miss counting as several.
   std::map<PoolNodeId, Time> failing_since;  // When the first of those was answered.
+  std::set<PoolNodeId> had_read_error;       // Among those.
   std::set<PoolNodeId> had_no_copy;          // At their last answer.
   std::set<PoolNodeId> had_bad_copy;         // Likewise: one that may yet read right.
   std::set<const Peer*> awaited;             // The connections on which a call is open.
@@ -169,13 +170,19 @@ void PoolReader::note_failure(Search& search, const Link& link, const pb::Reply&
     failed = 0;
   }
   Time& failing_since = search.failing_since[link->id()];
-  if (failed == 0) failing_since = loop_.now();
+  if (failed == 0) {
+    failing_since = loop_.now();
+    search.had_read_error.erase(link->id());
+  }
   if (answered || failed_with(answered, Code::not_found)) {
     failed += tuning::kReadErrorsPerMiss;
   } else {
     failed = failed_with(answered, Code::corrupt) ? failed + 1 : 0;
-    if (loop_.now() < failing_since + tuning::kMinUnreadableCopyTime)
-      failed = std::min(failed, kFailuresBeforeLost - 1);
+    search.had_read_error.insert(link->id());
+  }
+  if (search.had_read_error.contains(link->id()) &&
+      loop_.now() < failing_since + tuning::kMinUnreadableCopyTime) {
+    failed = std::min(failed, kFailuresBeforeLost - 1);
   }
   const Segment* segment = segments_.find(search.wanted.segment);
   const bool is_outdated = answered && segment && generation < segment->generation;

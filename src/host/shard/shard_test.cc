@@ -223,6 +223,38 @@ TEST_F(ShardTest, APoolReadThatFailsIsTriedForTwoSeconds) {
   EXPECT_GT(errors, 100U);
 }
 
+// The disks fail their reads, then return wrong bytes, and are well again before the 2 s are over.
+TEST_F(ShardTest, AReadThatHasFailedIsTriedForTwoSecondsThoughWrongBytesFollow) {
+  fill(0);
+  start();  // Without the copies in DRAM.
+  world.run_for(2s);
+  std::vector<sim::Disk*> disks{&computer.disk};
+  for (TestPool::Node& node : pool.nodes) disks.push_back(&node.computer.disk);
+  const auto for_each_sector = [&](const auto& action) {
+    for (sim::Disk* disk : disks) {
+      for (uint64_t at = 0; at < disk->size(); at += kPageSize) action(*disk, at);
+    }
+  };
+  for (const bool in_pool : {false, true}) {
+    PageNo page = 0;
+    while (backpressure->is_in_pool(page) != in_pool) ++page;
+    for (sim::Disk* disk : disks) disk->reads_fail = true;
+    std::optional<Result<SwappedIn>> answer;
+    Scope reading;
+    reading.spawn([](SwapSpace& space, PageNo wanted, auto& result) -> Task<> {
+      result = co_await space.swap_in(wanted, Need::write);
+    }(*vm, page, answer));
+    world.run_for(1200ms);
+    for (sim::Disk* disk : disks) disk->reads_fail = false;
+    for_each_sector(
+        [](sim::Disk& disk, uint64_t at) { disk.misread(at, sim::Disk::Misread::wrong_bytes); });
+    world.run_for(600ms);
+    for_each_sector([](sim::Disk& disk, uint64_t at) { disk.read_right_again(at); });
+    ASSERT_TRUE(world.run_until([&] { return answer.has_value(); }, 5s));
+    EXPECT_TRUE(answer.value_or(fail(Code::cancelled))) << (in_pool ? "in the pool" : "local");
+  }
+}
+
 TEST_F(ShardTest, WithoutRoomAWriteIsRefusedAtItsTimeout) {
   pool.kill(0);
   pool.kill(1);

@@ -19,6 +19,7 @@ std::optional<PackedPage> open_own(const VmState& vm, PageNo page, Version versi
 
 Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEntry entry) {
   const Time earliest_error = loop_.now() + tuning::kMinUnreadableRecordTime;
+  bool has_failed = false;  // The device is in trouble, which may pass, whatever it returns next.
   for (Retry retry(loop_, tuning::kUnreadableRecordRetry);; co_await retry.wait()) {
     const auto record = co_await local_.read(entry.location);
     auto contents = record ? open_own(vm, page, entry.version, *record) : std::nullopt;
@@ -26,7 +27,8 @@ Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEn
     if (vm.table.get(page) != entry) co_return fail(Code::not_found);  // The extent was reused.
     if (retry.attempts() == 1) ++corrupt_reads_;
     const bool is_hopeless = retry.is_exhausted() && loop_.now() >= earliest_error;
-    if (record ? retry.attempts() >= tuning::kCorruptRecordAttempts : is_hopeless) break;
+    has_failed |= !record;
+    if (has_failed ? is_hopeless : retry.attempts() >= tuning::kCorruptRecordAttempts) break;
   }
   rare_path<"host: a local record is corrupt">();
   co_return fail(Code::corrupt, "the page's record on local NVM is corrupt or unreadable");

@@ -65,8 +65,9 @@ class GuestMemory {
   [[nodiscard]] virtual bool protect(PageRange pages) = 0;  // False if the kernel could not.
   virtual void unprotect(PageRange pages) = 0;              // Wakes them.
   virtual void wake(PageRange pages) = 0;
-  virtual Bytes read(PageRange pages) const = 0;  // A hole reads as zeros, and stays.
-  virtual void discard(PageRange pages) = 0;      // Makes holes, and wakes nobody.
+  // A hole reads as zeros, and stays. It stops short at a page with a hardware memory error.
+  virtual Bytes read(PageRange pages) const = 0;
+  virtual void discard(PageRange pages) = 0;  // Makes holes, and wakes nobody.
 
   // One flag a page, for the pager's use, clear in a new guest: "this page, if it is a hole, is
   // in the swap space". A hole without it is zeros, whatever the swap space holds.

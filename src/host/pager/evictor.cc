@@ -125,12 +125,15 @@ void Evictor::take_snapshots(std::span<Victim> victims, std::span<const PageNo> 
     const std::span in_run(std::ranges::lower_bound(victims, run.first, {}, &Victim::page),
                            run.count);
     if (!memory_.protect(run)) {
-      for (Victim& victim : in_run) victim.outcome = Victim::Outcome::unprotected;
+      for (Victim& victim : in_run) victim.outcome = Victim::Outcome::failed;
       continue;
     }
-    const Bytes bytes = memory_.read(run);
-    for (uint32_t i = 0; i < run.count; ++i) {
-      take_snapshot(in_run[i], ByteView(bytes).substr(i * kPageSize, kPageSize), salt);
+    for (uint32_t i = 0; i < run.count;) {
+      const Bytes bytes = memory_.read({run.first + i, run.count - i});
+      for (size_t at = 0; at < bytes.size(); at += kPageSize)
+        take_snapshot(in_run[i++], ByteView(bytes).substr(at, kPageSize), salt);
+      // An unreadable page stays where it is, so that the kernel tells its guest of the error.
+      if (i < run.count) in_run[i++].outcome = Victim::Outcome::failed;
     }
   }
 }
@@ -153,7 +156,7 @@ void Evictor::take_snapshot(Victim& victim, ByteView bytes, uint32_t salt) const
 bool Evictor::try_settle_without_write(const Victim& victim) {
   using enum Victim::Outcome;
   const PageNo page = victim.page;
-  if (frames_.state(page) != PageState::outgoing || victim.outcome == unprotected) {
+  if (frames_.state(page) != PageState::outgoing || victim.outcome == failed) {
     cancel(page);
   } else if (victim.outcome == touched) {
     frames_.spare(page);

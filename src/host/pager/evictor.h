@@ -41,7 +41,7 @@ class Evictor {
 
  private:
   struct Victim {
-    enum class Outcome : uint8_t { touched, unprotected, zeros, unchanged, changed };
+    enum class Outcome : uint8_t { touched, failed, zeros, unchanged, changed };
 
     PageNo page;
     Origin origin;

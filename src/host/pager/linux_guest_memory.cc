@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -25,6 +26,39 @@ Fd open_process_of(const Fd& socket) {
   return Fd(::open(fmt::format("/proc/{}", peer.pid).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
 }
 
+// The kernel visits every page, which takes a quarter of a second for 10 GiB.
+std::vector<PageRange> search_present(const Fd& file) {
+  std::vector<PageRange> runs;
+  for (off_t end = 0;;) {
+    const off_t start = ::lseek(file.get(), end, SEEK_DATA);
+    if (start < 0) return runs;
+    end = ::lseek(file.get(), start, SEEK_HOLE);
+    if (end <= start) {
+      end = start + offset_of(1);  // The guest has punched a hole itself.
+      continue;
+    }
+    runs.push_back(
+        {static_cast<PageNo>(start / kPageSize), static_cast<uint32_t>((end - start) / kPageSize)});
+  }
+}
+
+// Touching a page with a hardware memory error kills a process. Without this check, one such page
+// among a guest's notes would kill each daemon that the guest attaches to.
+Result<Mapping> map_notes(const Fd& file, uint64_t bytes) {
+  Result<Mapping> notes = Mapping::of(file, bytes);
+  // The daemon is short of memory. Any other error would stop a guest that is attaching again.
+  if (!notes) return fail(Code::unreachable, notes.error().message);
+  for (const PageRange run : search_present(file)) {
+    if (::madvise(notes->as<char>(run.first * kPageSize), run.count * kPageSize,
+                  MADV_POPULATE_READ) != 0 &&
+        errno == EHWPOISON) {
+      return fail(Code::lost,
+                  "the guest's notes of its swapped-out pages have a hardware memory error");
+    }
+  }
+  return notes;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
@@ -45,9 +79,8 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
        !is_sealed_memfd(fds[attach::kVersions], attach::versions_bytes(pages)))) {
     return fail(Code::invalid, "a memfd is missing or not sealed");
   }
-  auto state = Mapping::of(fds[attach::kPagerState], attach::pager_state_bytes(pages));
-  // The daemon is short of memory. Any other error would stop a guest that is attaching again.
-  if (!state) return fail(Code::unreachable, state.error().message);
+  auto state = map_notes(fds[attach::kPagerState], attach::pager_state_bytes(pages));
+  if (!state) return fail(state);
 
   VmId& owner = state->as<PagerState>()->vm;
   if (owner != VmId{} && owner != VmId{vm.id()}) {
@@ -70,8 +103,8 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
 }
 
 Result<> LinuxGuestMemory::map_versions(const Fd& file) {
-  Result<Mapping> mapped = Mapping::of(file, attach::versions_bytes(pages()));
-  if (!mapped) return fail(Code::unreachable, mapped.error().message);
+  Result<Mapping> mapped = map_notes(file, attach::versions_bytes(pages()));
+  if (!mapped) return fail(mapped);
   versions_ = std::move(*mapped);
   return {};
 }
@@ -177,7 +210,7 @@ void LinuxGuestMemory::finish_free() {
 
 std::vector<PageRange> LinuxGuestMemory::present() const {
   if (auto runs = present_by_flags()) return std::move(*runs);
-  std::vector<PageRange> runs = present_by_search();
+  std::vector<PageRange> runs = search_present(memory_);
   set_may_be_present({0, pages()}, false);
   for (const PageRange run : runs) set_may_be_present(run, true);
   return runs;
@@ -207,22 +240,6 @@ std::optional<std::vector<PageRange>> LinuxGuestMemory::present_by_flags() const
   return runs;
 }
 
-// The kernel visits every page, which takes a quarter of a second for 10 GiB.
-std::vector<PageRange> LinuxGuestMemory::present_by_search() const {
-  std::vector<PageRange> runs;
-  for (off_t end = 0;;) {
-    const off_t start = ::lseek(memory_.get(), end, SEEK_DATA);
-    if (start < 0) return runs;
-    end = ::lseek(memory_.get(), start, SEEK_HOLE);
-    if (end <= start) {
-      end = start + offset_of(1);  // The guest has punched a hole itself.
-      continue;
-    }
-    runs.push_back(
-        {static_cast<PageNo>(start / kPageSize), static_cast<uint32_t>((end - start) / kPageSize)});
-  }
-}
-
 bool LinuxGuestMemory::is_present(PageNo page) const {
   return ::lseek(memory_.get(), offset_of(page), SEEK_DATA) == offset_of(page);
 }
@@ -242,7 +259,14 @@ void LinuxGuestMemory::unprotect(PageRange pages) {
 Bytes LinuxGuestMemory::read(PageRange pages) const {
   Bytes bytes(pages.count * kPageSize, '\0');
   const ssize_t length = ::pread(memory_.get(), bytes.data(), bytes.size(), offset_of(pages.first));
-  ensure(std::cmp_equal(length, bytes.size()), "a sealed memfd can be read");
+  const size_t readable = std::max<ssize_t>(length, 0) / kPageSize;
+  if (readable < pages.count && !has_unreadable_page_.exchange(true)) {
+    spdlog::error(
+        "page {} of VM {} cannot be read, so it is not evicted; see the kernel's log for a "
+        "hardware memory error",
+        pages.first + readable, name_);
+  }
+  bytes.resize(readable * kPageSize);
   return bytes;
 }
 

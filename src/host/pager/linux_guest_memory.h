@@ -104,7 +104,6 @@ class LinuxGuestMemory final : public GuestMemory {
   Result<> map_versions(const Fd& file);
   void set_may_be_present(PageRange pages, bool value) const;
   std::optional<std::vector<PageRange>> present_by_flags() const;
-  std::vector<PageRange> present_by_search() const;
   void log_wait(const std::string& reason) const;
   // Hangs up, so that the guest attaches again. stop() does only this for `no_space`.
   void make_wait(const std::string& reason);
@@ -120,6 +119,7 @@ class LinuxGuestMemory final : public GuestMemory {
   Fd pagemap_;
   ResidentLimits limits_;  // A copy that the guest cannot change once it is admitted.
   bool has_attached_before_ = false;
+  mutable std::atomic<bool> has_unreadable_page_ = false;
   std::atomic<bool> stopped_ = false;
   std::optional<FaultThread> fault_thread_;
 };

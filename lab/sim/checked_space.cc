@@ -287,6 +287,12 @@ Version CheckedSpace::version_of(PageNo page) const {
   return vm_.memory.cache.version_of(model_.in_vm(page));
 }
 
+void CheckedSpace::check_local_copies(std::span<PageCopy> copies) {
+  for (PageCopy& copy : copies) copy.page = model_.in_vm(copy.page);
+  vm_.memory.cache.check_local_copies(copies);
+  for (PageCopy& copy : copies) copy.page /= model_.stride;
+}
+
 bool CheckedSpace::swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) {
   if (!vm_.memory.cache.swap_out_unchanged(model_.in_vm(page), version, contents)) return false;
   const ContentId content = content_id_of(contents);

@@ -178,6 +178,54 @@ TEST(GuestPage, AnUnchangedPageIsWrittenAgainOnceAScrubHasFoundBothCopiesDamaged
   }
 }
 
+// Nothing reads the records between the damage and the eviction. After a restart, the host knows
+// nothing of what pool nodes have said of their copies before.
+TEST(GuestPage, AnUnchangedPageIsWrittenAgainIfItsCopiesHaveGoneBadUnnoticed) {
+  for (const bool in_pool : {false, true}) {
+    for (const bool restarts : {false, true}) {
+      SCOPED_TRACE(fmt::format("in the pool: {}, after a restart: {}", in_pool, restarts));
+      PooledGuest run;
+      run.cluster.end_fault_free_period();
+      if (restarts) {
+        run.host.kill();
+        run.host.start();
+        run.heal();
+      }
+      run.take_in_all_pages();
+      PageNo page = 1;
+      while (!(in_pool ? run.location_of(page).in_pool() : run.location_of(page).is_local()))
+        ++page;
+      for (Node* node : run.cluster.nodes()) {
+        if ((node != &run.host) != in_pool) continue;
+        Disk& disk = node->computer().disk;
+        for (const uint64_t at : run.records_of(page, disk)) disk.flip_bit(at + 100);
+      }
+      run.guest(0).set_limits({.entitlement = 16}, false);
+      ASSERT_TRUE(run.world.run_until([&] { return !run.memory->is_present(page); }, 60s));
+      EXPECT_TRUE(run.touch_all(60s));
+    }
+  }
+}
+
+// Some are, since the shard drops the copies of resident pages to make room.
+TEST(GuestPage, UnchangedPagesWithGoodCopiesAreNotWrittenAgain) {
+  for (const auto is_in_tier : {&PageLocation::is_local, &PageLocation::in_pool}) {
+    PooledGuest run;
+    run.take_in_all_pages();
+    std::map<PageNo, Version> versions;
+    for (PageNo page = 0; page < kPages; ++page) {
+      if ((run.location_of(page).*is_in_tier)()) versions[page] = run.memory->noted_version(page);
+    }
+    run.guest(0).set_limits({.entitlement = 16}, false);
+    ASSERT_TRUE(run.world.run_until([&] { return run.memory->held_pages() <= 16; }, 60s));
+    const auto kept = std::ranges::count_if(versions, [&](const auto& before) {
+      return run.memory->is_saved(before.first) &&
+             run.memory->noted_version(before.first) == before.second;
+    });
+    EXPECT_GT(kept, std::ssize(versions) / 4);
+  }
+}
+
 TEST(GuestPage, AGuestThatNeedsNothingFromTwoAbsentNodesOfFourRunsOn) {
   PooledGuest run(2);
   for (int added = 0; added < 2; ++added) run.cluster.add_pool_node().start();

@@ -4,6 +4,7 @@
 
 #include "base/rare_path.h"
 #include "host/pager/tuning.h"
+#include "io/gather.h"
 
 namespace tierswap {
 
@@ -79,11 +80,49 @@ Task<> Evictor::evict(std::vector<PageNo> pages) {
   const uint32_t max_spared = frames_.vacant() > 0 ? std::max<int64_t>(spare_credit_, 0) : 0;
   const uint32_t salt = loop_.random();
   ++batches_on_workers_;
-  co_await workers_.offload([&] { take_snapshots(victims, untouched(pages, max_spared), salt); });
+  co_await workers_.offload([&] {
+    take_snapshots(victims, untouched(pages, max_spared), salt);
+    check_local_copies(victims);
+  });
   --batches_on_workers_;
   snapshots_taken_.notify();
 
-  // The pages that must wait for the pool are written apart, so that the others do not wait too.
+  // The pages that must wait for the pool are dealt with apart, so that the others do not wait too.
+  std::vector<Victim> ready;
+  std::vector<Victim> unchecked;
+  for (Victim& victim : victims) {
+    const bool needs_check = victim.outcome == Victim::Outcome::unchanged &&
+                             !victim.has_good_copy && backpressure_.is_in_pool(victim.page);
+    (needs_check ? unchecked : ready).push_back(std::move(victim));
+  }
+  settle(ready, chosen);
+  if (unchecked.empty()) co_return;
+  co_await check_pool_copies(unchecked);
+  settle(unchecked, chosen);
+}
+
+// On a worker, with one batch of reads.
+void Evictor::check_local_copies(std::span<Victim> victims) const {
+  auto unchanged = victims | std::views::filter([](const Victim& victim) {
+                     return victim.outcome == Victim::Outcome::unchanged;
+                   });
+  std::vector<PageCopy> copies;
+  for (const Victim& victim : unchanged) copies.push_back({victim.page, victim.origin.version});
+  cache_.check_local_copies(copies);
+  for (auto copy = copies.begin(); Victim & victim : unchanged)
+    victim.has_good_copy = copy++->contents.has_value();
+}
+
+Task<> Evictor::check_pool_copies(std::span<Victim> victims) {
+  std::vector<Task<bool>> checks;
+  for (const Victim& victim : victims)
+    checks.push_back(cache_.check_pool_copy(victim.page, victim.origin.version));
+  const std::vector<bool> are_good = co_await gather(std::move(checks));
+  for (size_t i = 0; i < victims.size(); ++i) victims[i].has_good_copy = are_good[i];
+}
+
+// Ends each eviction, or starts its write.
+void Evictor::settle(std::span<Victim> victims, Time chosen) {
   std::vector<SealedPage> local;
   std::vector<SealedPage> in_pool;
   for (Victim& victim : victims) {
@@ -91,7 +130,7 @@ Task<> Evictor::evict(std::vector<PageNo> pages) {
     spare_credit_ = std::min(spare_credit_ + (was_spared ? -1 : tuning::kSparesPerEviction),
                              tuning::kMaxSpareCredit);
     if (try_settle_without_write(victim)) continue;
-    if (victim.outcome == Victim::Outcome::unchanged) {  // Its stored copy may be gone.
+    if (victim.outcome == Victim::Outcome::unchanged) {  // Its stored copy may be bad or gone.
       victim.sealed = writer_.seal(victim.page, std::move(victim.sealed.contents), loop_.random());
     }
     (backpressure_.is_in_pool(victim.page) ? in_pool : local).push_back(std::move(victim.sealed));
@@ -163,7 +202,7 @@ bool Evictor::try_settle_without_write(const Victim& victim) {
     end_eviction(page);
   } else if (victim.outcome == zeros) {
     on_saved(page, Version::none);
-  } else if (victim.outcome == unchanged &&
+  } else if (victim.has_good_copy &&
              cache_.swap_out_unchanged(page, victim.origin.version, victim.sealed.contents)) {
     on_saved(page, victim.origin.version);
   } else if (backpressure_.is_unreachable(page)) {

@@ -2,6 +2,8 @@
 // waits for the acknowledgement, and only then discards it. It belongs to one pager, on that
 // pager's loop; copying, compressing, encrypting and discarding run on workers, in batches.
 //
+// An unchanged victim is not written again, but goes only once its stored copy has been read back.
+//
 // A victim stays claimed until its eviction ends, in whatever way. So a victim that is outgoing
 // after a wait has been outgoing and protected all along, and its snapshot is still current.
 #pragma once
@@ -48,7 +50,8 @@ class Evictor {
     Effort effort;
     // The rest is its snapshot. A touched page has been used since it was last scanned, and stays.
     Outcome outcome = Outcome::touched;
-    SealedPage sealed;  // An unchanged page has only its contents here.
+    SealedPage sealed;           // An unchanged page has only its contents here.
+    bool has_good_copy = false;  // Of an unchanged page: its stored copy has just read right.
   };
   // A swap-out of several pages, which can be cancelled as a whole.
   struct Write {
@@ -61,6 +64,9 @@ class Evictor {
   std::vector<PageNo> untouched(std::span<const PageNo> pages, uint32_t max_spared) const;
   void take_snapshots(std::span<Victim> victims, std::span<const PageNo> idle, uint32_t salt) const;
   void take_snapshot(Victim& victim, ByteView bytes, uint32_t salt) const;
+  void check_local_copies(std::span<Victim> victims) const;
+  Task<> check_pool_copies(std::span<Victim> victims);
+  void settle(std::span<Victim> victims, Time chosen);
   bool try_settle_without_write(const Victim& victim);
   void start_write(std::vector<SealedPage> pages, Time chosen);
   Task<> store(std::vector<SealedPage>& pages, Time chosen);

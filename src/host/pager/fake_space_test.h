@@ -139,6 +139,13 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   Version version_of(PageNo page) const override {
     return is_stored(page) ? stored.at(page).version : Version::none;
   }
+  void check_local_copies(std::span<PageCopy> copies) override {
+    const std::scoped_lock lock(mutex);
+    for (PageCopy& copy : copies) {
+      if (version_of(copy.page) == copy.version) copy.contents = stored.at(copy.page).contents;
+    }
+  }
+  Task<bool> check_pool_copy(PageNo, Version) override { co_return false; }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage&) override {
     return is_stored(page) && stored[page].version == version;
   }

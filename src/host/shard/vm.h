@@ -63,6 +63,12 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   void note_detached() override;
   Task<> await_detached() override;
   Version version_of(PageNo page) const override { return state_.table.get(page).version; }
+  void check_local_copies(std::span<PageCopy> copies) override {
+    reader_.check_local(state_, copies);
+  }
+  Task<bool> check_pool_copy(PageNo page, Version version) override {
+    return reader_.check_pool(state_, page, version);
+  }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;
 
   // Drops swap-cache copies until at most this many pages are stored, as far as it can.

@@ -34,7 +34,8 @@ Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEn
   co_return fail(Code::corrupt, "the page's record on local NVM is corrupt or unreadable");
 }
 
-Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEntry entry) {
+Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEntry entry,
+                                               Duration timeout) {
   std::optional<PackedPage> contents;
   const auto accept = [&](ByteView record, Serial) {
     contents = open_own(vm, page, entry.version, record);
@@ -44,7 +45,7 @@ Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEnt
   const Serial segment = segments_.at(entry.location.segment()).name;
   const auto read = co_await pool_.read(
       {segment, entry.location.offset(), entry.location.length(), accept, is_live, Code::corrupt},
-      loop_.now() + tuning::kPoolPageReadTimeout);
+      loop_.now() + timeout);
   if (!read || !contents) co_return fail(read);
   co_return std::move(*contents);
 }
@@ -68,7 +69,8 @@ Task<Result<FetchedPage>> PageReader::fetch(VmState& vm, PageNo page) {
 
     const Tier tier = entry.location.is_local() ? Tier::local : Tier::pool;
     Task<Result<PackedPage>> reading =
-        tier == Tier::local ? read_local(vm, page, entry) : read_pool(vm, page, entry);
+        tier == Tier::local ? read_local(vm, page, entry)
+                            : read_pool(vm, page, entry, tuning::kPoolPageReadTimeout);
     auto contents = co_await reading;
     const PageEntry latest = vm.table.get(page);
     if (latest.version != entry.version) {
@@ -121,6 +123,23 @@ void PageReader::read_here(const VmState& vm, std::span<PageCopy> copies,
         open_own(vm, copy.page, copy.version, copy.length > 0 ? read++->data : copy.record);
     if (!copy.contents) rare_path<"host: a direct read fails">();
   }
+}
+
+void PageReader::check_local(const VmState& vm, std::span<PageCopy> copies) const {
+  for (PageCopy& copy : copies) {
+    const auto [version, location] = vm.table.get_from_any_thread(copy.page);
+    if (version != copy.version || !location.is_local()) continue;
+    copy.offset = local_.offset_of(location);
+    copy.length = location.length();
+  }
+  read_here(vm, copies, [] {});
+}
+
+Task<bool> PageReader::check_pool(VmState& vm, PageNo page, Version version) {
+  const PageEntry entry = vm.table.get(page);
+  co_return entry.version == version&& entry.location.in_pool() &&
+      pool_.is_reachable(entry.location) &&
+      co_await read_pool(vm, page, entry, tuning::kPoolCopyCheckTimeout);
 }
 
 bool PageReader::is_readable(const VmState& vm, PageNo page) const {

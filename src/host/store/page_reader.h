@@ -38,6 +38,10 @@ class PageReader {
   AwaitRecord ask_pool(const VmState& vm, PageNo page) const;
   void read_here(const VmState& vm, std::span<PageCopy> copies, Callback meanwhile) const;
 
+  // These two implement SwapCache's checks. They pass over the DRAM tier, which is not durable.
+  void check_local(const VmState& vm, std::span<PageCopy> copies) const;
+  Task<bool> check_pool(VmState& vm, PageNo page, Version version);
+
   // Whether a fetch would not have to wait for an unreachable pool. Any thread may ask.
   bool is_readable(const VmState& vm, PageNo page) const;
   // Whether a fetch would go to the pool.
@@ -53,7 +57,7 @@ class PageReader {
 
  private:
   Task<Result<PackedPage>> read_local(VmState& vm, PageNo page, PageEntry entry);
-  Task<Result<PackedPage>> read_pool(VmState& vm, PageNo page, PageEntry entry);
+  Task<Result<PackedPage>> read_pool(VmState& vm, PageNo page, PageEntry entry, Duration timeout);
 
   Loop& loop_;
   SegmentTable& segments_;

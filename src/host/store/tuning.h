@@ -64,6 +64,9 @@ constexpr int kMaxDramDropsPerRound = 2048;
 
 // A pool read starts again after this long, in case the page has moved to a reachable place.
 constexpr Duration kPoolPageReadTimeout = 6s;
+// An unchanged page whose pool copy has not been read back by then is written again. A bad copy
+// holds up the other victims of its batch for this long.
+constexpr Duration kPoolCopyCheckTimeout = 250ms;
 // A device error may be transient, and giving up fails a swap disk's read. So an unreadable record
 // is tried this often, with a growing delay, for about 2 s in all. Attempts are counted instead of
 // timed, so that a pause of the process or a jump of its clock uses up few.

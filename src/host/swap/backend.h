@@ -89,8 +89,15 @@ class SwapCache {
   virtual Task<> await_detached() = 0;
   // The version of the page's stored copy, if it has one.
   virtual Version version_of(PageNo page) const = 0;
-  // Swaps out a page that still equals `version`, without a write. Returns false if that copy has
-  // been dropped or may have been lost, and a real swap-out is needed.
+  // A stored copy may go bad unnoticed while its page is resident, so these two read it again.
+  // Any thread may call the first. It gives contents to each copy that names a page and its version
+  // and has a good record on local NVM.
+  virtual void check_local_copies(std::span<PageCopy> copies) = 0;
+  // Whether a pool node promptly sends a good record of that version.
+  virtual Task<bool> check_pool_copy(PageNo page, Version version) = 0;
+  // Swaps out a page that still equals `version` and has just been checked, without a write.
+  // Returns false if that copy has been dropped or may have been lost, and a real swap-out is
+  // needed.
   virtual bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) = 0;
 };
 

@@ -48,6 +48,9 @@ struct GuestGroup {
 struct PlannedFault {
   enum class Kind : uint8_t { kill, pause, cut, wipe, rollback };
 
+  // For this long after its end, a fault may still make guests wait.
+  static constexpr Duration kAftermath = 2s;
+
   Kind kind{};
   std::string target;              // As written.
   std::vector<std::string> nodes;  // The processes that it means.

@@ -26,6 +26,9 @@ class KvmRam final : public Ram {
     return mapped_->waited() || faulted;
   }
 
+  WaitSteps explain_wait(Time from, Time until) override {
+    return mapped_->explain_wait(from, until);
+  }
   void free(PageRange pages) override { mapped_->free(pages); }
   void idle_until(Time now, Time until) override { mapped_->idle_until(now, until); }
   bool records_traffic() const override { return false; }

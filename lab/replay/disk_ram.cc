@@ -35,21 +35,21 @@ Ram::Page DiskRam::open(PageNo page, Op op) {
   by_age_.push_back(*state.frame);
 
   if (op == Op::write || lost) {
-    if (state.being_written) wait_until([&] { return !state.being_written; });
+    if (state.being_written) wait_until(WaitCause::eviction, [&] { return !state.being_written; });
     state.needs_write = state.stored_to = true;
   }
   return {.bytes = state.frame->bytes, .lost = lost};
 }
 
-void DiskRam::wait_until(const std::function<bool()>& ready) {
+void DiskRam::wait_until(WaitCause cause, const std::function<bool()>& ready) {
   while (!ready()) {
-    waited_ = true;
+    if (steps_.empty() || steps_.back().cause != cause) steps_.push_back({cause, real_now()});
     disk_.poll(kNever);
   }
 }
 
 bool DiskRam::swap_in(PageNo page) {
-  wait_until([&] {
+  wait_until(WaitCause::frame, [&] {
     if (free_.empty()) reclaim();
     return !free_.empty();
   });
@@ -64,7 +64,7 @@ bool DiskRam::swap_in(PageNo page) {
 
   std::optional<bool> read;
   disk_.submit({Kind::read, {page, 1}, state.frame->bytes, [&](bool ok) { read = ok; }});
-  wait_until([&] { return read.has_value(); });
+  wait_until(WaitCause::swap_in, [&] { return read.has_value(); });
   if (!keeps_clean_slots_) {
     trim({page, 1});
     state.needs_write = true;
@@ -108,7 +108,7 @@ void DiskRam::free(PageRange pages) {
   PageRange slots;
   for (PageNo page = pages.first; page < pages.end(); ++page) {
     PageState& state = pages_[page];
-    if (state.being_written) wait_until([&] { return !state.being_written; });
+    if (state.being_written) wait_until(WaitCause::eviction, [&] { return !state.being_written; });
     if (state.frame != nullptr) release_frame(state);
     state.needs_write = state.stored_to = false;
     if (!state.has_slot) continue;
@@ -119,7 +119,7 @@ void DiskRam::free(PageRange pages) {
 }
 
 void DiskRam::trim(PageRange pages) {
-  wait_until([&] { return disk_.outstanding() < kMaxChangesUnderWay; });
+  wait_until(WaitCause::free, [&] { return disk_.outstanding() < kMaxChangesUnderWay; });
   const std::span states = std::span(pages_).subspan(pages.first, pages.count);
   for (PageState& state : states) {
     state.has_slot = false;
@@ -130,7 +130,14 @@ void DiskRam::trim(PageRange pages) {
                 }});
 }
 
-bool DiskRam::waited() { return std::exchange(waited_, false) || faults_.since_last_call().any(); }
+bool DiskRam::waited() { return !steps_.empty() || faults_.since_last_call().any(); }
+
+// With no step, the fault was the first on one of its own frames.
+WaitSteps DiskRam::explain_wait(Time from, Time /*until*/) {
+  if (steps_.empty()) return {{WaitCause::first_touch, from}};
+  steps_[0].began = from;
+  return std::exchange(steps_, {});
+}
 
 void DiskRam::idle_until(Time now, Time until) {
   if (now >= next_scan_) {

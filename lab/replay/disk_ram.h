@@ -28,6 +28,7 @@ class DiskRam final : public Ram {
   Page open(PageNo page, Op op) override;
   void free(PageRange pages) override;
   bool waited() override;
+  WaitSteps explain_wait(Time from, Time until) override;
   void idle_until(Time now, Time until) override;
   bool records_traffic() const override { return true; }
 
@@ -47,7 +48,7 @@ class DiskRam final : public Ram {
     uint8_t trims = 0;
   };
 
-  void wait_until(const std::function<bool()>& ready);
+  void wait_until(WaitCause cause, const std::function<bool()>& ready);
   bool swap_in(PageNo page);
   void reclaim();
   void write_out(PageNo page);
@@ -65,7 +66,7 @@ class DiskRam final : public Ram {
   NbdClient disk_;
 
   FaultCounter faults_;
-  bool waited_ = false;
+  WaitSteps steps_;  // Of the wait that has yet to be explained.
   Time next_poll_{};
   Time next_scan_{};
 };

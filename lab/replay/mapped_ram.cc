@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "attach/protocol.h"
 #include "replay/anonymous_memory.h"
 
 namespace tierswap {
@@ -23,6 +24,7 @@ class MappedRam : public Ram {
 
   Page open(PageNo page, Op op) override {
     opened_ = {.page = page, .written = op == Op::write, .before = pages_[page]};
+    is_first_touch_ = opened_.before.seen == Seen::empty;
     if (opened_.written) pages_[page].is_dirty = true;
     if (opened_.written || pages_[page].seen != Seen::empty) pages_[page].seen = Seen::used;
     return {.bytes = &memory_[page * kPageSize]};
@@ -38,13 +40,19 @@ class MappedRam : public Ram {
   bool waited() final {
     const FaultCounter::Faults faults = faults_.since_last_call();
     if (faults.any() && opened_.before.seen == Seen::absent) opened_.before.seen = Seen::used;
-    if (!std::exchange(freed_, false) && !shows_swap_in(faults)) return faults.minor;
+    waited_for_free_ = std::exchange(freed_, false);
+    if (!waited_for_free_ && !shows_swap_in(faults)) return faults.minor;
     if (std::exchange(opened_.before, {}).is_dirty) {
       pages_[opened_.page].is_dirty = opened_.written;
       recorder_.count_dirty_pages(1);
     }
     after_wait();
     return true;
+  }
+
+  WaitSteps explain_wait(Time from, Time until) final {
+    if (waited_for_free_) return {{WaitCause::free, from}};
+    return explain_fault(from, until, std::exchange(is_first_touch_, false));
   }
 
   void idle_until(Time now, Time until) final {
@@ -62,6 +70,9 @@ class MappedRam : public Ram {
  protected:
   virtual void discard(PageRange pages) = 0;
   virtual bool shows_swap_in(FaultCounter::Faults faults) const { return faults.any(); }
+  virtual WaitSteps explain_fault(Time from, Time /*until*/, bool is_first_touch) const {
+    return {{is_first_touch ? WaitCause::first_touch : WaitCause::swap_in, from}};
+  }
   virtual void after_wait() {}
   virtual uint64_t resident_bytes(uint64_t scanned) { return scanned; }
 
@@ -101,23 +112,30 @@ class MappedRam : public Ram {
   Opened opened_;
   FaultCounter faults_;
   bool freed_ = false;
+  bool is_first_touch_ = false;  // Of the open page, since it was made or freed.
+  bool waited_for_free_ = false;
   Time next_scan_{};
 };
 
 class PagedRam final : public MappedRam {
  public:
-  PagedRam(std::unique_ptr<PagedMemory> paged, Recorder& recorder)
-      : MappedRam(paged->bytes(), recorder), paged_(std::move(paged)) {}
+  PagedRam(std::unique_ptr<PagedMemory> paged, Mapping stamps, Recorder& recorder)
+      : MappedRam(paged->bytes(), recorder), paged_(std::move(paged)), stamps_(std::move(stamps)) {}
 
  private:
   void discard(PageRange pages) override { paged_->free(pages); }
   // A minor fault only maps a page again that the pager had unmapped.
   bool shows_swap_in(FaultCounter::Faults faults) const override { return faults.major; }
+  WaitSteps explain_fault(Time from, Time until, bool is_first_touch) const override {
+    return steps_of_fault(*stamps_.as<FaultStamps>(attach::kFaultStampsOffset), from, until,
+                          is_first_touch);
+  }
   void after_wait() override { recorder_.count_resident(paged_->resident_bytes()); }
   // A scan takes time, and may count both a page and the one that the pager replaced it with.
   uint64_t resident_bytes(uint64_t /*scanned*/) override { return paged_->resident_bytes(); }
 
   std::unique_ptr<PagedMemory> paged_;
+  Mapping stamps_;
 };
 
 class OrdinaryRam final : public MappedRam {
@@ -142,7 +160,11 @@ Result<std::unique_ptr<Ram>> make_paged_ram(PagedMemory::Options options, Record
   };
   auto paged = PagedMemory::attach(std::move(options));
   if (!paged) return fail(paged);
-  return std::make_unique<PagedRam>(std::move(*paged), recorder);
+  auto stamps = (*paged)->map_fault_stamps();
+  if (!stamps) return fail(stamps);
+  // Its own first fault must not be taken for one of the guest's.
+  madvise(stamps->bytes().data(), stamps->bytes().size(), MADV_POPULATE_READ);
+  return std::make_unique<PagedRam>(std::move(*paged), std::move(*stamps), recorder);
 }
 
 std::unique_ptr<Ram> make_ordinary_ram(uint64_t bytes, Recorder& recorder) {

@@ -24,6 +24,8 @@ class Ram {
   // Whether anything was waited for since the last call. This tells a wait on swap from an access
   // that was slow because of cold caches or a busy processor.
   virtual bool waited() = 0;
+  // Call it once, after that has returned true. The first step begins at `from`.
+  virtual WaitSteps explain_wait(Time from, Time /*until*/) { return {{WaitCause::swap_in, from}}; }
 
   // Does what a kernel does in the background, and never waits for swap. Call it between accesses.
   // It may return early.

@@ -1,5 +1,9 @@
 #include "replay/recorder.h"
 
+#include <algorithm>
+#include <bitset>
+#include <ranges>
+
 namespace tierswap {
 
 void Recorder::append(const Event& event) {
@@ -12,18 +16,42 @@ void Recorder::note(Event::Kind kind, PageRange pages, WriteNo write_no) {
   append({.kind = kind, .write_no = write_no, .pages = pages, .time = real_now()});
 }
 
-void Recorder::count_wait(Time from, Time until) {
+void Recorder::count_wait(const WaitSteps& steps, Time until) {
+  const Time from = steps[0].began;
   tally_.waited = tally_.waited.load() + (until - from);
   if (until - from >= kLongWait) {
     append({.kind = Event::Kind::waited, .time = until, .length = until - from});
   }
-  count_stall(from, until);
+  count_stall(steps, until);
 }
 
-void Recorder::count_stall(Time from, Time until) {
+void Recorder::count_stall(const WaitSteps& steps, Time until) {
+  const Time from = steps[0].began;
   const Duration measured = clock_.measured(from, until);
   tally_.stalled += measured;
   if (measured > kShortestFault) tally_.faults.record(measured);
+  if (is_due_to_outage(from, until)) return count_causes({{WaitCause::outage, from}}, until);
+  count_causes(steps, until);
+}
+
+void Recorder::count_causes(const WaitSteps& steps, Time until) {
+  const bool is_long = until - steps[0].began >= kLongWait;
+  std::bitset<kWaitCauses.size()> counted;
+  for (const WaitStep& step : steps | std::views::reverse) {
+    const Duration measured = clock_.measured(step.began, std::exchange(until, step.began));
+    if (measured == 0s) continue;
+    const size_t cause = std::to_underlying(step.cause);
+    tally_.causes[cause] += {measured, is_long ? measured : 0s, counted[cause] ? 0U : 1U};
+    counted.set(cause);
+  }
+}
+
+bool Recorder::is_due_to_outage(Time from, Time until) const {
+  return until - from >= kShortestOutageWait &&
+         std::ranges::any_of(outages_, [&](const Outage& outage) {
+           return clock_.scenario_time(from) < outage.until &&
+                  clock_.scenario_time(until) > outage.from;
+         });
 }
 
 void Recorder::count_swap_out(Time chosen) {

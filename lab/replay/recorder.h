@@ -12,14 +12,23 @@
 
 namespace tierswap {
 
+// In scenario time: from a node's failure until guests should have got over it.
+struct Outage {
+  Duration from;
+  Duration until;
+};
+
 class Recorder {
  public:
   static constexpr Duration kShortestFault = 2us;
   static constexpr Duration kLongWait = 1ms;
+  // A shorter wait keeps its own causes, even during an outage.
+  static constexpr Duration kShortestOutageWait = 50ms;
 
   // With no room for `events`, none are recorded.
-  Recorder(const RunClock& clock, Tally& tally, std::span<Event> events)
-      : clock_(clock), tally_(tally), events_(events) {}
+  Recorder(const RunClock& clock, Tally& tally, std::span<Event> events,
+           std::span<const Outage> outages = {})
+      : clock_(clock), tally_(tally), events_(events), outages_(outages) {}
 
   const RunClock& clock() const { return clock_; }
   Tally& tally() { return tally_; }
@@ -28,9 +37,9 @@ class Recorder {
   void append(const Event& event);
   void note(Event::Kind kind, PageRange pages, WriteNo write_no = kZeros);
 
-  void count_wait(Time from, Time until);
+  void count_wait(const WaitSteps& steps, Time until);
   // For a guest that has died in mid-wait.
-  void count_open_wait(Time from) { count_stall(from, clock_.end()); }
+  void count_open_wait(Time from) { count_stall({{WaitCause::unfinished, from}}, clock_.end()); }
   void count_swap_out(Time chosen);
   void count_dirty_pages(uint64_t pages);
   void count_used_prefetch();
@@ -41,11 +50,14 @@ class Recorder {
   void stop(const Error& why);
 
  private:
-  void count_stall(Time from, Time until);
+  void count_stall(const WaitSteps& steps, Time until);
+  void count_causes(const WaitSteps& steps, Time until);
+  bool is_due_to_outage(Time from, Time until) const;
 
   const RunClock& clock_;
   Tally& tally_;
   std::span<Event> events_;
+  std::span<const Outage> outages_;
 };
 
 }  // namespace tierswap

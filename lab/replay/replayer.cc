@@ -158,7 +158,7 @@ bool Replayer::timed(Action action) {
   const Time ended = real_now();
   tally_.access_began.store(kNever, std::memory_order_relaxed);
   if (ended - began < kQuickestWait || !ram_.waited()) return false;
-  recorder_.count_wait(began, ended);
+  recorder_.count_wait(ram_.explain_wait(began, ended), ended);
   due_ += ended - began;
   return true;
 }

@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "base/histogram.h"
+#include "replay/wait_cause.h"
 
 namespace tierswap {
 
@@ -32,6 +33,20 @@ class FlatHistogram {
   Duration sum_{};
 };
 
+// The part of a guest's stall that has one cause.
+struct CauseTally {
+  CauseTally& operator+=(const CauseTally& other) {
+    stalled += other.stalled;
+    in_long_waits += other.in_long_waits;
+    waits += other.waits;
+    return *this;
+  }
+
+  Duration stalled{};
+  Duration in_long_waits{};  // Of Recorder::kLongWait or more, with all their causes.
+  uint64_t waits = 0;
+};
+
 struct Tally {
   enum class Phase : uint8_t { attaching, ready, warmed, verified, stopped_at_lost_page, failed };
 
@@ -53,6 +68,7 @@ struct Tally {
 
   // Of the measured part.
   Duration stalled{};
+  std::array<CauseTally, kWaitCauses.size()> causes{};
   Duration trace_replayed{};  // In the time that it would take with no stall.
   uint64_t refusals = 0;
   uint64_t dirty_pages = 0;

@@ -24,7 +24,10 @@ enum class FaultStep : uint8_t {
   frame,
   room,  // For a frame, while swap-outs wait for free space.
   unpack,
-  install,  // Includes waking the guest.
+  install,
+  installed,  // The guest is woken, but the fault thread may still hold its core.
+  woken,      // The same from the loop, which holds no guest's core.
+  served,     // The fault thread has done all that it can for the fault.
 };
 
 constexpr FaultStep read_from(Tier tier) {
@@ -34,6 +37,6 @@ constexpr FaultStep read_from(Tier tier) {
 
 // When each step last began, on the monotonic clock. The pager only writes them. Faults that
 // overlap overwrite each other's, so they describe a wait only for a guest with one thread.
-using FaultStamps = std::array<std::atomic<Time>, 16>;
+using FaultStamps = std::array<std::atomic<Time>, 24>;
 
 }  // namespace tierswap

@@ -108,6 +108,18 @@ class WithoutFaults(BenchTest):
         self.assertTrue(0 < figures["pool_cpu_seconds"] < figures["cpu_seconds"], figures)
         self.assertTrue(0 < figures["busiest_pool_thread"] <= 1, figures)
 
+    def test_the_causes_of_stall_add_up(self):
+        page = self.scratch / "page.html"
+        for options in ([], ["--guests", "nbd"]):
+            result = self.bench(self.scenario(), "--html", page, *options)
+            with self.subTest(result["contender"]):
+                for guests in (result, *result["groups"]):
+                    self.assertAlmostEqual(sum(cause["stall"] for cause in guests["stall_by_cause"].values()), guests["stall"]["mean"])
+                paged = {"delivery", "lookup", "local_read", "unpack", "install"}
+                self.assertLessEqual({"swap_in"} if "NBD" in result["contender"] else paged, result["stall_by_cause"].keys())
+                for shown in (self.done.stdout, page.read_text()):
+                    self.assertIn("Stall by cause", shown)
+
     def test_guests_flat_out_stay_within_a_tight_quota(self):
         scenario = self.scenario()
         scenario.write_text(scenario.read_text().replace("speed = 0.5", 'speed = 0\nquota = "13MiB"'))

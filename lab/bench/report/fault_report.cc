@@ -5,11 +5,9 @@
 namespace tierswap {
 namespace {
 
-constexpr Duration kAttributionWindow = 2s;
-
 // A wait that begins after this time is not attributed to the fault.
 Time attribution_end(const AppliedFault& applied, const ServiceRecord& service) {
-  Time until = applied.ended + kAttributionWindow;
+  Time until = applied.ended + PlannedFault::kAftermath;
   for (const AppliedFault& next : service.faults) {
     if (next.began > applied.ended) until = std::min(until, next.began);
   }

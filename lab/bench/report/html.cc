@@ -147,6 +147,13 @@ std::string writes_chart(const Report& report) {
              100 * ratio(report.count(Counters::pingpong), written)));
 }
 
+std::string causes_chart(const Report& report) {
+  std::vector<Bar> bars;
+  for (const StallCauseReport& cause : report.all.causes)
+    bars.push_back({cause.name.meaning, cause.stall, format_stall(cause.stall)});
+  return draw(bars) + tabulated(stall_table(report)) + note("The parts add up to the mean stall.");
+}
+
 std::string sections(const Report& report) {
   std::string broken_promises_text;
   for (const std::string& broken : report.broken_promises) broken_promises_text += note(broken);
@@ -155,6 +162,7 @@ std::string sections(const Report& report) {
                          : section("Broken promises", broken_promises_text, "wide broken");
   html +=
       section("Stall: the share of time that guests waited on swap", stall_chart(report), "wide");
+  html += section("What guests waited for", causes_chart(report), "wide");
   if (!report.faults.empty()) {
     html += section("Faults", tabulated(fault_table(report)) + note(kFaultTableNote), "wide");
   }

@@ -30,6 +30,17 @@ Json bytes(const Report& report) {
   return all;
 }
 
+Json stall_by_cause(const GroupReport& group) {
+  Json all = Json::object();
+  for (const StallCauseReport& cause : group.causes) {
+    all[cause.name.key] = {{"stall", cause.stall},
+                           {"waits", cause.total.waits},
+                           {"seconds", seconds(cause.total.stalled)},
+                           {"seconds_in_long_waits", seconds(cause.total.in_long_waits)}};
+  }
+  return all;
+}
+
 Json entry(const HostReport& host) {
   return {{"budget_bytes", host.budget_bytes},
           {"peak_bytes", host.peak_bytes},
@@ -51,6 +62,7 @@ Json entry(const GroupReport& group) {
   return {{"label", group.label},
           {"guests", group.guests},
           {"stall", {{"mean", group.mean_stall}, {"worst", group.worst_stall}}},
+          {"stall_by_cause", stall_by_cause(group)},
           {"fault_us", percentiles(group.faults)}};
 }
 
@@ -88,6 +100,7 @@ std::string as_json(const Report& report) {
                   {"contender", report.tested},
                   {"limits", report.shares_memory ? "shared" : "fixed"},
                   {"stall", {{"mean", report.all.mean_stall}, {"worst", report.all.worst_stall}}},
+                  {"stall_by_cause", stall_by_cause(report.all)},
                   {"fault_us", percentiles(report.all.faults)},
                   {"swap_out_us", percentiles(report.swap_outs)},
                   {"grant_us", percentiles(report.service.measured.latencies[Counters::grant])},

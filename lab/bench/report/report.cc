@@ -106,6 +106,9 @@ Report compile_report(const Scenario& scenario, const GuestProcesses& guests,
     judge(guest, guests, report);
   }
 
+  report.all.causes = split_stall(guests, report.guests, std::nullopt);
+  for (uint32_t group = 0; group < report.groups.size(); ++group)
+    report.groups[group].causes = split_stall(guests, report.guests, group);
   for (size_t tier = 0; tier < kTierNames.size(); ++tier) {
     report.prefetched_pages += report.service.measured.prefetches_from(tier);
   }

@@ -23,6 +23,12 @@ struct HostReport {
   uint64_t daemon_peak_bytes = 0;
 };
 
+struct StallCauseReport {
+  WaitCauseName name;
+  double stall = 0;  // Its part of the mean stall.
+  CauseTally total{};
+};
+
 // Several guests' figures together.
 struct GroupReport {
   std::string label;
@@ -30,6 +36,7 @@ struct GroupReport {
   double mean_stall = 0;
   double worst_stall = 0;
   Histogram faults;
+  std::vector<StallCauseReport> causes;  // The largest first.
 };
 
 // What guests and status showed of one fault. Times after it count from its end; one that is
@@ -89,6 +96,10 @@ Report compile_report(const Scenario& scenario, const GuestProcesses& guests,
 // Guests note their peaks at every fault, so this sees what a sample of the host may miss.
 void check_resident_limits(const Scenario& scenario, const std::vector<GuestSpec>& guests,
                            Report& report);
+// Of one group's guests, or of all.
+std::vector<StallCauseReport> split_stall(const GuestProcesses& guests,
+                                          const std::vector<GuestReport>& reports,
+                                          std::optional<uint32_t> group);
 FaultReport report_fault(const AppliedFault& applied, const GuestProcesses& guests,
                          const ServiceRecord& service);
 

@@ -51,14 +51,27 @@ Table latency_table(const Report& report) {
   return table;
 }
 
+Table stall_table(const Report& report) {
+  Table table{{"Stall by cause", "stall", "share", "waits/s", "mean", "in waits of 1 ms+"}};
+  for (const auto& [name, stall, total] : report.all.causes) {
+    table.push_back(
+        {name.meaning, format_stall(stall),
+         fmt::format("{:.1f}%", 100 * stall / report.all.mean_stall),
+         fmt::format("{:.1f}", static_cast<double>(total.waits) / seconds(report.measured_for)),
+         format_duration(total.stalled / static_cast<int64_t>(total.waits)),
+         fmt::format("{:.0f}%", 100 * seconds(total.in_long_waits) / seconds(total.stalled))});
+  }
+  return table;
+}
+
 Table group_table(const Report& report) {
-  Table table{{"Group", "guests", "stall", "worst", "waits", "p50", "p99", "max"}};
+  Table table{{"Group", "guests", "stall", "worst", "waits", "p50", "p99", "max", "main cause"}};
   for (const GroupReport& group : report.groups) {
-    table.push_back({group.label, std::to_string(group.guests), format_stall(group.mean_stall),
-                     format_stall(group.worst_stall), std::to_string(group.faults.count()),
-                     format_duration(group.faults.quantile(0.5)),
-                     format_duration(group.faults.quantile(0.99)),
-                     format_duration(group.faults.max)});
+    table.push_back(
+        {group.label, std::to_string(group.guests), format_stall(group.mean_stall),
+         format_stall(group.worst_stall), std::to_string(group.faults.count()),
+         format_duration(group.faults.quantile(0.5)), format_duration(group.faults.quantile(0.99)),
+         format_duration(group.faults.max), group.causes.empty() ? "-" : group.causes[0].name.key});
   }
   return table;
 }

@@ -12,6 +12,7 @@ using Table = std::vector<std::vector<std::string>>;
 std::string laid_out(const Table& table);
 
 Table latency_table(const Report& report);
+Table stall_table(const Report& report);
 Table group_table(const Report& report);
 Table fault_table(const Report& report);
 

@@ -86,7 +86,8 @@ std::string as_text(const Report& report) {
   std::string text = verdict(report) + memory(report);
   if (report.has_tiers) text += writes(report);
   if (report.has_tiers && report.used_prefetches > 0) text += prefetches(report);
-  text += laid_out(latency_table(report)) + laid_out(group_table(report));
+  text += laid_out(stall_table(report)) + laid_out(latency_table(report)) +
+          laid_out(group_table(report));
   if (!report.faults.empty()) text += faults(report);
   if (!report.broken_promises.empty()) text += broken_promises_text(report.broken_promises);
   return text;

@@ -66,6 +66,7 @@ void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
       load(std::move(one), [] {}, [] {});
     }));
   }
+  memory_.stamp(FaultStep::served);
 }
 
 // Takes the pages for which it has sent a request out of the batch.
@@ -234,6 +235,7 @@ void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& repor
     if (!installed) return reports.push_back(installed.error());
     run_start = at + 1;
   }
+  if (serves_fault) memory_.stamp(FaultStep::installed);
   const Duration took = loop_.now() - batch.began;
   prefetch_price_.note_work(readable.size(), took);
   for (size_t at = 0; at < readable.size(); ++at) {

@@ -141,6 +141,7 @@ void Fetcher::install(PageNo page) {
   if (const Result<> installed = memory_.install(page, bytes); !installed) {
     return memory_.stop(installed.error());
   }
+  if (need != Need::prefetch) memory_.stamp(FaultStep::woken);
   const Duration took = loop_.now() - load.counted_until;
   count_wait(load);
   loads_.erase(page);

@@ -19,7 +19,7 @@ from pathlib import Path
 import linux_swap
 
 MIB = 1 << 20
-HEAP_BYTES_PER_KEY = {"redis": 1300, "sqlite": 1500, "java": 1650}
+HEAP_BYTES_PER_KEY = {"redis": 1300, "sqlite": 1500, "java": 1650, "chase": 1500, "chase-spare": 1500}
 DRAM_TIER_SHARE = 0.05  # Of a host's DRAM, as at Kestrel.
 METADATA_SHARE = 0.01  # Of the heap. This much of the DRAM is left for the daemon's index.
 STARTUP_TIMEOUT_S = 300
@@ -49,6 +49,8 @@ class Setup:
             # A guest's pages are all in use after a while. Sharing would map a file into the heap. Older builds cannot page RAM below 4 GiB.
             return ["java", f"-Xms{self.heap}", f"-Xmx{self.heap}", "-XX:+AlwaysPreTouch", "-Xshare:off", "-XX:+UseG1GC",
                     "-XX:ActiveProcessorCount=1", "-XX:-UsePerfData", "-XX:HeapBaseMinAddress=8g", "-cp", self.programs, "Cache", port]
+        if self.program.startswith("chase"):
+            return [self.programs / "live-chase", port, self.keys, self.heap]
         jemalloc = ["env", f"LIVE_HEAP_BYTES={self.heap}", "MALLOC_CONF=retain:false,narenas:8"]
         if self.program == "sqlite":
             return [*jemalloc, self.programs / "live-sqlite", port]
@@ -151,6 +153,11 @@ class Server(contextlib.ExitStack):
     def dram(self):
         return memory_of(self.pid, "RssAnon", "VmPTE")
 
+    def huge(self) -> int:
+        """The bytes of the program's memory that huge pages map."""
+        sizes = re.findall(r"(?:AnonHugePages|ShmemPmdMapped):\s*(\d+)", Path(f"/proc/{self.pid}/smaps_rollup").read_text())
+        return sum(map(int, sizes)) * 1024
+
     def budget_at(self, overcommit):
         heap = max(map(int, re.findall(r"(?m)^Anonymous:\s*(\d+)", Path(f"/proc/{self.pid}/smaps").read_text()))) * 1024
         return Budget(int(heap / overcommit), self.dram() - heap)
@@ -191,7 +198,7 @@ class TierswapServer(Server):
         add = [self.tierswap, "vm", "add", "live", "--cluster", cluster, "--host=0", f"--size={heap}", f"--quota={heap}"]
         if subprocess.run(add, stdout=self.log, stderr=self.log).returncode != 0:
             self.fail("its VM was not admitted")
-        resident = int(self.budget.heap - self.metrics('tier_capacity_bytes{.*tier="dram"') - heap * METADATA_SHARE)
+        resident = min(heap, int(self.budget.heap - self.metrics('tier_capacity_bytes{.*tier="dram"') - heap * METADATA_SHARE))
         return [self.tierswap, "run", "live", "--cluster", cluster, f"--resident={resident // 4096 * 4096}", "--"]
 
     def metrics(self, pattern):

@@ -15,8 +15,14 @@ PROGRAMS = Path(TIERSWAP).parent / "live"
 
 class LiveBenchmarkTest(unittest.TestCase):
     def test_a_paged_program_faults_and_answers_right(self):
+        self.check_paged("sqlite")
+
+    def test_so_does_a_pointer_chase(self) -> None:
+        self.check_paged("chase")
+
+    def check_paged(self, program: str) -> None:
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        done = run(ROOT / "lab/live/bench-live", "--tierswap", TIERSWAP, "--live-programs", PROGRAMS, "--programs=sqlite", "--keys=10000",
+        done = run(ROOT / "lab/live/bench-live", "--tierswap", TIERSWAP, "--live-programs", PROGRAMS, f"--programs={program}", "--keys=10000",
                    "--turns=2", "--turn-s=0.2", "--dir", folder, "--json", folder / "rows.json", check=False)
         if done.returncode != 0 and "userfaultfd" in done.stderr:
             self.skipTest("this user may not page a hypervisor's memory")

@@ -33,5 +33,6 @@ layer(fleet USES bench/report cli/cluster host/shard)
 layer(model USES bench host/pager)
 
 layer(commands PROGRAM tierswap-lab USES bench/local bench/parts cli fleet model record sim/run sim/scale sim/space)
+add_subdirectory(record/qemu)
 add_subdirectory(record/tool)
 add_subdirectory(live)

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "io/key_value.h"
+#include "registry/era.h"
 #include "sim/process.h"
 
 namespace tierswap::sim {
@@ -13,6 +14,10 @@ struct Etcd {
   // Restores a random backup and drops delayed changes. Returns true if that backup is from a
   // history that an earlier restore had abandoned.
   bool go_back();
+  // As the supervisor does it. Assigning to `keys` instead is the restore of an external etcd that
+  // its operator has not announced.
+  void restore(Keys backup);
+  void begin_era(EraCause cause);
 
   Process& loop;  // One that never stops.
   Random& random;

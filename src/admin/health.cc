@@ -45,7 +45,14 @@ constexpr ProblemKind kHostDown{
     "Start it, or repair its network. Its guests wait for it. If it is dead for "
     "good, see `tierswap host rm`.",
     true};
-constexpr ProblemKind kHostRecovering{"HOST_RECOVERING", "Bring back what it waits for.", true};
+constexpr ProblemKind kHostRecovering{
+    "HOST_RECOVERING",
+    "Bring back what it waits for, or retire a dead pool node with `tierswap pool rm`.", true};
+constexpr ProblemKind kEtcdRestored{
+    "ETCD_RESTORED",
+    "Start every pool node, or retire a dead one with `tierswap pool rm`. Until then, writes need "
+    "more of the pool, and a host that reboots waits for an order.",
+    true};
 constexpr ProblemKind kNoLease{
     "NO_LEASE", "Bring back either. Memory guests, and clients that stayed connected, read on.",
     true};
@@ -219,9 +226,22 @@ class ProblemFinder {
   void report_waiting(const pb::ShardStatus& shard) {
     report(shard.serving() ? kNoLease : kHostRecovering, "waiting for " + shard.waiting_for());
     if (shard.remedy() == pb::NO_REMEDY) return;
-    problems.back().advice +=
-        fmt::format(" If you cannot, see `tierswap host {} {}`.", verb_for(shard.remedy()),
-                    node_.substr(node_.find('/') + 1));
+    const auto command_for = [this](pb::Remedy remedy) {
+      return fmt::format("`tierswap host {} {}`", verb_for(remedy),
+                         node_.substr(node_.find('/') + 1));
+    };
+    std::string commands = command_for(shard.remedy());
+    if (shard.other_remedy() != pb::NO_REMEDY)
+      commands += " or " + command_for(shard.other_remedy());
+    std::string& advice = problems.back().advice;
+    advice = shard.waiting_for().starts_with("an operator")
+                 ? fmt::format("See {}.", commands)
+                 : fmt::format("{} If you cannot, see {}.", advice, commands);
+  }
+
+  void report_roll_call(const std::string& awaited) {
+    if (!awaited.empty())
+      report(kEtcdRestored, "etcd was restored, and this node still waits for " + awaited);
   }
 
   void report_blocked(const pb::ShardStatus& shard, pb::Shortage shortage,
@@ -286,6 +306,7 @@ class ProblemFinder {
       report(node.disk_has_failed() ? kPoolDiskFailed : kPoolNodeBehind,
              "waiting for " + node.waiting_for() + waits_of_peers(view, node));
     }
+    report_roll_call(node.roll_call_waits_for());
     if (node.single_copy_bytes() > 0)
       report(kSingleCopies, format_size(node.single_copy_bytes()) + " has no second copy");
     if (exceeds(node.used_bytes(), tuning::kPoolFillingShare, node.capacity_bytes())) {
@@ -321,6 +342,7 @@ class ProblemFinder {
           shard.joins_no_pool() ? kPoolUnused : kPoolUnreachable,
           fmt::format("reaches {} of {} running pool nodes", reached, active_pool_nodes_.size()));
     }
+    report_roll_call(shard.roll_call_waits_for());
     if (shard.lacks_third_record()) {
       report(kNoThirdRecord,
              "writes to pool pages, and moves to the pool, wait for etcd or more pool nodes");
@@ -348,6 +370,7 @@ std::vector<Problem> find_problems(const ClusterView& view) {
 }
 
 std::string verb_for(pb::Remedy remedy) {
+  if (remedy == pb::TRUST_CATALOG) return "trust-catalog";
   return remedy == pb::TRUST_DISK ? "trust-disk" : "discard-pages";
 }
 

@@ -64,7 +64,8 @@ DiskCheck::DiskCheck(Machine machine, Journal& journal, std::string disk_name, H
       registry_(machine.etcd),
       name_(std::move(disk_name)),
       host_(host),
-      wanted_(machine.loop) {}
+      wanted_(machine.loop),
+      era_read_(machine.loop) {}
 
 CommitCounter DiskCheck::own_counter() const {
   CommitCounter counter = journal_.counter();
@@ -144,13 +145,18 @@ Task<DiskVerdict> DiskCheck::examine(uint32_t above) {
   co_return verdict;
 }
 
-// A swap whose answer was lost may have issued an incarnation. It is skipped, never used.
+// A swap whose answer was lost may have issued an incarnation. It is skipped, never used, even if
+// a restore has undone that swap.
 Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
   const CommitCounter disk = own_counter();
   CommitCounter last_acknowledged = machine_.rollback_marker.read().value_or(CommitCounter{});
   last_acknowledged.machine = host_.id;  // Or a record that names another machine would keep that.
   CommitCounter blank_disk_entry;        // What this call recorded, which is no evidence of a loss.
+  pb::DiskRecord desired;
   for (Retry retry(machine_.loop, tuning::kDiskCheckRetry);; co_await retry.wait()) {
+    const auto era = co_await registry_.era();
+    if (!era) continue;
+    if (era->restore() != desired.issued_in()) above = std::max(above, desired.issued());
     const auto stored = co_await registry_.disk(name_);
     if (!stored) continue;
     const pb::DiskRecord record = believed_part_of(*stored);
@@ -178,24 +184,30 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
     // A crash before confirm() leaves a rollback marker that confirms the new incarnation, so the
     // node may serve without ever reaching the registry again. What we know now must therefore be
     // recorded now: from here on a blank disk counts as lost, and the other machine as replaced.
-    pb::DiskRecord desired = record;
+    desired = record;
     desired.set_issued(issued);
     // A record that does not name this machine may have gone back to before a move.
     const bool may_have_forgotten =
         machines_.size() > machines_.count(host_.id) && MachineId{record.machine()} != host_.id;
     follows_another_machine |= has_moved || record.follows_another_machine() || may_have_forgotten;
     desired.set_follows_another_machine(follows_another_machine);
+    desired.set_issued_in(era->restore());
+    // etcd can have forgotten nothing of a node that is new in a cluster that was never restored.
+    if (furthest.incarnation == 0 && era->is_new_cluster())
+      *desired.mutable_roll_call() = roll_call_in(*era);
     add_start_to(desired);
     CommitCounter start{.incarnation = issued, .machine = host_.id};
     start.set_unchanged_since(furthest.last_change());
     if (furthest.incarnation == 0) blank_disk_entry = start;
     set_counter(desired, furthest.incarnation == 0 || replaces_another ? start : furthest);
-    if (co_await swap_record(*stored, desired)) {
-      co_return DiskVerdict{.lost_data = lost_data,
-                            .incarnation = issued,
-                            .last_change = furthest.last_change(),
-                            .is_overtaken = disk < furthest};
-    }
+    if (!co_await swap_record(*stored, desired)) continue;
+    const auto era_after = co_await registry_.era();
+    if (!era_after || era_after->restore() != era->restore()) continue;
+    issued_in_ = era->restore();
+    co_return DiskVerdict{.lost_data = lost_data,
+                          .incarnation = issued,
+                          .last_change = furthest.last_change(),
+                          .is_overtaken = disk < furthest};
   }
 }
 
@@ -208,7 +220,20 @@ Task<> DiskCheck::confirm(bool insist) {
 
 Task<bool> DiskCheck::publish_for_pool(CommitCounter counter) {
   wanted_for_pool_ = counter;
-  co_return co_await publish_counter() && published() >= counter;
+  co_return co_await publish_counter() && !owes_roll_call() && recorded_ >= counter;
+}
+
+bool DiskCheck::owes_roll_call() const {
+  return host_named(name_) ? !is_of_era(roll_call_, era_) : is_restored_since(roll_call_, era_);
+}
+
+Task<pb::Era> DiskCheck::until_roll_call_is_owed() {
+  while (!owes_roll_call()) co_await era_read_.wait();
+  co_return era_;
+}
+
+Task<bool> DiskCheck::publish_roll_call(pb::RollCall note) {
+  co_return co_await publish_counter(std::move(note)) && !owes_roll_call();
 }
 
 void DiskCheck::leave_for_pool(pb::DiskRecord& record) {
@@ -243,7 +268,7 @@ Task<> DiskCheck::publish_loop() {
 }
 
 // Starts from a fresh read each time, so it does not matter how an earlier swap ended.
-Task<bool> DiskCheck::publish_counter(int retries) {
+Task<bool> DiskCheck::publish_counter(std::optional<pb::RollCall> note, int retries) {
   const CommitCounter seen = published_;
   const BootTime asked_at = machine_.loop.boot_time();
   const auto stored = co_await registry_.disk(name_);
@@ -251,7 +276,9 @@ Task<bool> DiskCheck::publish_counter(int retries) {
   if (!stored) co_return false;
   const pb::DiskRecord record = believed_part_of(*stored);
   const CommitCounter disk = own_counter();
-  if (record.issued() > incarnation_ || counter_in(record) > disk) {
+  const bool is_issued_twice =
+      record.issued() == incarnation_ && issued_in_ && *issued_in_ != record.issued_in();
+  if (record.issued() > incarnation_ || is_issued_twice || counter_in(record) > disk) {
     machine_.rollback_marker.erase();  // It must not confirm this disk at the next start.
     co_await machine_.loop.halt(fmt::format(
         "another process has served as {} since this disk did, or has started on another disk; "
@@ -271,6 +298,8 @@ Task<bool> DiskCheck::publish_counter(int retries) {
   pb::DiskRecord desired = record;
   desired.set_issued(incarnation_);
   desired.set_follows_another_machine(follows_another_machine);
+  if (issued_in_) desired.set_issued_in(*issued_in_);
+  if (note) *desired.mutable_roll_call() = *note;
   add_start_to(desired);
   add_to_record(desired);
   leave_for_pool(desired);
@@ -286,11 +315,21 @@ Task<bool> DiskCheck::publish_counter(int retries) {
     highest_sent = std::max(highest_sent, disk.commits);
     const Result<> swapped = co_await swap_record(*stored, desired);
     if (failed_with(swapped, Code::conflict) && retries > 0)
-      co_return co_await publish_counter(retries - 1);
+      co_return co_await publish_counter(std::move(note), retries - 1);
     if (!swapped) co_return false;
     published_ = disk;
   }
-  on_accepted(asked_at);
+  // Afterwards, since a restore may come just before the swap.
+  auto era = co_await registry_.era();
+  if (!era) co_return false;
+  era_ = std::move(*era);
+  roll_call_ = desired.roll_call();
+  if (owes_roll_call()) {
+    era_read_.notify();
+  } else {
+    recorded_ = std::max(recorded_, disk);
+    on_accepted(asked_at);
+  }
   co_return true;
 }
 

@@ -10,6 +10,9 @@
 // pages. So a host's counters name their machine, and a machine that was replaced does not recover.
 // The registry may forget which machines those are, so the host's disk and the pool know them too.
 // A host signs its record, and takes one that it has not signed for absent.
+//
+// Each publication is followed by a read of the era (era.h). It records the counter, and renews
+// a lease, only if the node owes no roll call then.
 #pragma once
 
 #include "format/plain.h"
@@ -92,6 +95,8 @@ class DiskCheck {
   Task<bool> publish_for_pool(CommitCounter counter);
   // The highest counter that this process has seen the registry hold.
   CommitCounter published() const { return published_; }
+  // The highest that it has published while it owed no roll call.
+  CommitCounter recorded() const { return recorded_; }
   // A new incarnation will be above this one, even if the registry has forgotten issuing it.
   void note_issued(uint32_t incarnation) { known_issued_ = incarnation; }
   // Has the background task publish this counter, which the disk has reached, without its usual
@@ -101,6 +106,14 @@ class DiskCheck {
   // When that task began the first attempt that has failed since the last success, or kNever. One
   // that is merely slow does not count.
   Time unanswered_since() const { return unanswered_since_; }
+
+  // These three go by the last publication. A pool node owes a roll call only after a restore.
+  bool owes_roll_call() const;
+  Task<pb::Era> until_roll_call_is_owed();
+  const pb::RollCall& last_roll_call() const { return roll_call_; }
+  Task<bool> publish_roll_call(pb::RollCall note);
+  // Era.restore when this process took its incarnation, if it has taken one.
+  std::optional<uint64_t> issued_in() const { return issued_in_; }
 
  private:
   CommitCounter own_counter() const;
@@ -112,7 +125,7 @@ class DiskCheck {
   Task<Result<>> swap_record(pb::DiskRecord stored, pb::DiskRecord desired);
   Task<DiskVerdict> take_incarnation(uint32_t above);
   void leave_for_pool(pb::DiskRecord& record);
-  Task<bool> publish_counter(int retries = 2);
+  Task<bool> publish_counter(std::optional<pb::RollCall> note = {}, int retries = 2);
   Task<> publish_loop();
 
   Machine machine_;
@@ -126,6 +139,10 @@ class DiskCheck {
   std::set<MachineId> machines_;
   bool may_lack_machines_ = false;
   CommitCounter published_;
+  CommitCounter recorded_;
+  pb::Era era_;
+  pb::RollCall roll_call_;
+  std::optional<uint64_t> issued_in_;
   std::optional<CommitCounter> wanted_for_pool_;
   std::optional<pb::CommitCounter> for_pool_;  // Signed.
   bool is_unbroken_ = false;
@@ -134,6 +151,7 @@ class DiskCheck {
   Time unanswered_since_ = kNever;
   bool marker_confirms_disk_ = false;
   Signal wanted_;
+  Signal era_read_;
   std::optional<Scope> publisher_;
 };
 

@@ -34,4 +34,10 @@ std::optional<PoolNodeId> node_named(std::string_view name) {
   return node_name(node) == name ? std::optional(node) : std::nullopt;
 }
 
+std::string node_names(const std::vector<PoolNodeId>& nodes) {
+  std::string names;
+  for (const PoolNodeId node : nodes) names += (names.empty() ? "" : " and ") + node_name(node);
+  return names;
+}
+
 }  // namespace tierswap

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 
@@ -19,5 +20,8 @@ std::string retirement_key(std::string_view node);
 // The reverse of host_name() and node_name(). Empty for any other name.
 std::optional<uint32_t> host_named(std::string_view name);
 std::optional<PoolNodeId> node_named(std::string_view name);
+
+// As in "pool/1 and pool/2".
+std::string node_names(const std::vector<PoolNodeId>& nodes);
 
 }  // namespace tierswap

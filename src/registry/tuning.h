@@ -18,4 +18,8 @@ constexpr Duration kRetirementCheckInterval = 1s;
 // How long a start waits for the first such check. A restart must not depend on etcd.
 constexpr Duration kFirstRetirementCheckTimeout = 250ms;
 
+// How often a node that owes a roll call tries to finish it. Each attempt reads the roster, and one
+// may go on for days while a pool node is away.
+constexpr Duration kRollCallInterval = 1s;
+
 }  // namespace tierswap::tuning

@@ -4,6 +4,7 @@
 
 #include "admin/admin.h"
 #include "admin/health.h"
+#include "format/remedy.h"
 #include "registry/names.h"
 
 namespace tierswap {
@@ -22,12 +23,11 @@ Result<> override_start(pb::Remedy remedy, const Options& options) {
   if (!status) return fail(status);
   const std::string name = host_name(options.host);
   const pb::ShardStatus& shard = status->shard();
-  if (shard.remedy() != remedy)
-    return fail(Code::conflict, name + " is not waiting for this; see `tierswap status`");
-  fmt::print(stderr, "{} is waiting for {}.\n{}\n", name, shard.waiting_for(),
-             shard.cost_of_remedy());
+  const std::optional<std::string> cost = cost_of(shard, remedy);
+  if (!cost) return fail(Code::conflict, name + " is not waiting for this; see `tierswap status`");
+  fmt::print(stderr, "{} is waiting for {}.\n{}\n", name, shard.waiting_for(), *cost);
   if (!options.force) return fail(Code::invalid, "nothing was changed; add --force to go ahead");
-  return (*admin)->override_start(options.host, remedy, shard.cost_of_remedy());
+  return (*admin)->override_start(options.host, remedy, *cost);
 }
 
 void define(CLI::App& host, pb::Remedy remedy, const std::string& summary) {
@@ -47,6 +47,8 @@ void define(CLI::App& host, pb::Remedy remedy, const std::string& summary) {
 void define_start_overrides(CLI::App& host) {
   define(host, pb::TRUST_DISK,
          "Let a host serve, although etcd or the pool cannot confirm its disk");
+  define(host, pb::TRUST_CATALOG,
+         "Let a host that lost its disk take back pool pages that it cannot prove current");
   define(host, pb::DISCARD_PAGES,
          "Let a host that lost its disk give up the pool pages that it cannot recover");
 }

@@ -101,12 +101,28 @@ CatalogProof prove_catalog(const std::vector<NodeEvidence>& answers, Serial floo
   // A silent node may yet show a higher catalog, and that may settle every doubt.
   if (proof.verdict != CatalogProof::Verdict::newest && std::ranges::any_of(nodes, is_silent)) {
     proof.verdict = CatalogProof::Verdict::needs_more_answers;
-    proof.obstacles.clear();
-    for (const NodeEvidence& node : nodes) {
-      if (is_silent(node)) proof.obstacles.push_back(node.id);
-    }
+    proof.obstacles = silent_nodes(nodes);
   }
   return proof;
+}
+
+std::vector<PoolNodeId> silent_nodes(const std::vector<NodeEvidence>& nodes) {
+  std::vector<PoolNodeId> silent;
+  for (NodeEvidence node : nodes) {
+    correct_by_witnesses(node, nodes);
+    if (is_silent(node)) silent.push_back(node.id);
+  }
+  return silent;
+}
+
+size_t count_changed_nodes(const std::vector<NodeEvidence>& nodes, const pb::Catalog& catalog,
+                           const pb::Era& era) {
+  return std::ranges::count_if(nodes, [&](const NodeEvidence& node) {
+    const uint32_t known = incarnation_known_to(catalog, node.id);
+    if (node.is_retired) return known != kRetiredIncarnation;
+    return !node.reply || node.reply->incarnation() != known ||
+           node.record.issued_in() == era.restore();
+  });
 }
 
 }  // namespace tierswap

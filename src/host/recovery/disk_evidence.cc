@@ -64,6 +64,28 @@ bool DiskEvidence::has_all_but_one() const {
   return heard > 0 && heard + 1 >= members;
 }
 
+std::vector<PoolNodeId> DiskEvidence::unheard() const {
+  std::set<uint32_t> members = once_known_;
+  for (const auto& [id, node] : nodes_) members.insert(id);
+  std::vector<PoolNodeId> absent;
+  std::vector<PoolNodeId> catching_up;
+  for (const uint32_t id : members) {
+    const auto node = nodes_.find(id);
+    if (left_.contains(id) || (node != nodes_.end() && node->second.has_answered)) continue;
+    const bool is_up = node != nodes_.end() && node->second.peer.responsive();
+    (is_up ? catching_up : absent).push_back(PoolNodeId{id});
+  }
+  return absent.empty() ? catching_up : absent;
+}
+
+bool DiskEvidence::may_have_forgotten() const {
+  const bool is_new_host = std::max(disk_, furthest_) == CommitCounter{};
+  if (is_new_host && era_.is_new_cluster()) return false;
+  // A disk that lacks a known change is old, whatever else was forgotten.
+  return is_restored_since(roll_call_, era_) ||
+         (disk_ >= furthest_.last_change() && disk_ < decode(roll_call_.counter()));
+}
+
 std::vector<CommitCounter> DiskEvidence::changes() const {
   const auto latest = std::views::values(latest_changes_);
   return {latest.begin(), latest.end()};
@@ -115,6 +137,10 @@ Task<> DiskEvidence::registry_loop() {
     const auto members = co_await registry.pool_members();
     if (!members) continue;
     for (const pb::PoolMember& member : *members) note_member(member);
+    const auto era = co_await registry.era();  // Last, since a restore may come at any time.
+    if (!era) continue;
+    era_ = *era;
+    roll_call_ = own.roll_call();
     has_registry_ = true;
     changed_.notify();
   }

@@ -40,6 +40,13 @@ class DiskEvidence {
   bool has_pool_majority() const;
   // Whether all members but one, and at least one, answer and are not catching up.
   bool has_all_but_one() const;
+  bool knows_pool() const { return member_count() >= 2; }
+  // The members that have not answered with all of their counters. While any is down, only
+  // those, since the others may merely wait for them.
+  std::vector<PoolNodeId> unheard() const;
+  const pb::Era& era() const { return era_; }
+  // Whether a restore may have taken the evidence against this disk; see host/recovery/roll_call.h.
+  bool may_have_forgotten() const;
   // While nobody knows this host: a node that must have been added, and that nobody names. It may
   // have this host's pages, so no answers are enough without it.
   std::optional<PoolNodeId> unlisted_node() const;
@@ -76,6 +83,8 @@ class DiskEvidence {
   CommitCounter published_;  // In the registry, by a running daemon.
   uint32_t published_stamp_ = 0;
   Shown shown_;
+  pb::Era era_;
+  pb::RollCall roll_call_;
   std::map<PoolNodeId, pb::SealedManifest> manifests_;
   bool has_registry_ = false;
   bool is_known_to_a_node_ = false;

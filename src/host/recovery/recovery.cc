@@ -32,12 +32,6 @@ std::string size_of_pages(const auto& segments) {
   return format_size(pages * kPageSize);
 }
 
-std::string names_of(const std::vector<PoolNodeId>& nodes) {
-  std::vector<std::string> names;
-  for (const PoolNodeId node : nodes) names.push_back(node_name(node));
-  return fmt::format("{}", fmt::join(names, " and "));
-}
-
 // Catalogs move between nodes. One could be missed at both ends, but only if a node lost its disk
 // or paired anew while the answers were coming in.
 bool is_same_run(const std::pair<const PoolNodeId, pb::DiskRecord>& before,
@@ -62,12 +56,9 @@ Recovery::Recovery(Machine machine, Host host, PoolLinks& links, Index& index,
       call_timeout_(tuning::kRecoveryCallTimeout) {}
 
 Task<> Recovery::run() {
-  wait_.set("etcd, to list its VMs after losing its disk");
-  std::vector<pb::VmSpec> listed_vms = co_await read_vms();
-  wait_.set("etcd and all pool nodes but one, to recover after losing its disk");
-  const pb::Catalog catalog = co_await find_catalog();
+  std::vector<pb::VmSpec> listed_vms;
+  const pb::Catalog catalog = co_await find_vms_and_catalog(listed_vms);
   horizon_ = decode(catalog.horizon());
-  co_await add_forgotten_vms(listed_vms);
 
   pb::HostChange change;
   Footprint vms;
@@ -143,7 +134,7 @@ Task<uint32_t> Recovery::read_guest_mark(VmState& vm) {
 Task<> Recovery::find_moved_pages() {
   has_index_ = true;
   wait_.set("etcd and all pool nodes but one, " + purpose());
-  pb::Catalog catalog = co_await find_catalog();
+  pb::Catalog catalog = co_await find_catalog(/*has_vms=*/true);
   Listed moved_into;
   for (const pb::Catalog::Segment& listed : catalog.segments()) {
     const Segment* own = index_.segments().find(decode(listed.name()));
@@ -226,6 +217,25 @@ Task<> Recovery::fit_quotas() {
   co_await index_writer_.durable();
 }
 
+// All that it reads in etcd must be from between the same two restores.
+Task<pb::Catalog> Recovery::find_vms_and_catalog(std::vector<pb::VmSpec>& vms) {
+  for (;; restored_.clear()) {
+    wait_.set("etcd, to list its VMs after losing its disk");
+    const uint64_t restore = co_await read_last_restore();
+    vms = co_await read_vms();
+    wait_.set("etcd and all pool nodes but one, to recover after losing its disk");
+    pb::Catalog catalog = co_await find_catalog(!vms.empty());
+    co_await add_forgotten_vms(vms);
+    if (co_await read_last_restore() == restore) co_return catalog;
+  }
+}
+
+Task<uint64_t> Recovery::read_last_restore() {
+  for (Retry retry(loop_, tuning::kRecoveryRetry);; co_await retry.wait()) {
+    if (const auto era = co_await registry_.era()) co_return era->restore();
+  }
+}
+
 Task<std::vector<pb::VmSpec>> Recovery::read_vms() {
   for (Retry retry(loop_, tuning::kRecoveryRetry);; co_await retry.wait()) {
     if (auto vms = co_await registry_.vms_of(links_.owner())) co_return std::move(*vms);
@@ -264,7 +274,7 @@ void Recovery::note_floor(const pb::CatalogFloor& floor) {
     floor_ = decode(floor.number());
 }
 
-Task<pb::Catalog> Recovery::find_catalog() {
+Task<pb::Catalog> Recovery::find_catalog(bool has_vms) {
   const bool is_mixed = index_.start_state().is_mixed();
   for (Retry retry(loop_, tuning::kRecoveryRetry);; co_await retry.wait()) {
     const auto nodes = co_await poll_nodes();
@@ -277,43 +287,81 @@ Task<pb::Catalog> Recovery::find_catalog() {
       wait_.set("the pool to answer and catch up, " + purpose());
       continue;
     }
+    if (const auto silent = silent_nodes(*nodes);
+        !silent.empty() && !has_index_ && is_restored_since(roll_call_, era_)) {
+      wait_.set(node_names(silent) + " to answer and catch up, since etcd was restored");
+      continue;
+    }
     CatalogProof proof = prove_catalog(*nodes, floor_);
     if (proof.verdict == CatalogProof::Verdict::needs_more_answers) {
-      wait_.set(names_of(proof.obstacles) + " to answer and catch up, " + purpose());
-    } else if (!co_await read_other_parts(*nodes, proof.highest)) {
+      wait_.set(node_names(proof.obstacles) + " to answer and catch up, " + purpose());
       continue;
-    } else if (proof.verdict == CatalogProof::Verdict::newest && !is_mixed) {
-      const auto refusals = co_await registry_.refusals(links_.owner());
-      if (!refusals) continue;
+    }
+    if (!co_await read_other_parts(*nodes, proof.highest)) continue;
+    const auto refusals = co_await registry_.refusals(links_.owner());
+    if (!refusals) continue;
+
+    const bool has_segments = std::ranges::any_of(
+        *nodes, [](const NodeEvidence& it) { return it.reply && it.reply->has_segments(); });
+    const bool is_proved = proof.verdict == CatalogProof::Verdict::newest && !is_mixed;
+    const bool is_in_doubt = (has_vms || has_segments || !manifest_.vms().empty()) &&
+                             may_rest_on_forgotten_records(*nodes, proof.highest);
+    if ((is_proved && !is_in_doubt) || wait_.take(pb::TRUST_CATALOG)) {
       for (const auto& [name, record] : *refusals) {
         for (const RefusalEntry& entry : omitted_slots(record, proof.highest))
           restored_[entry.name] = entry.version;
         apply_refusals(record, proof.highest);
       }
       co_return std::move(proof.highest);
-    } else if (has_index_) {
+    }
+    if (has_index_) {
       is_catalog_proved_ = false;  // The index says which versions are current.
       co_return std::move(proof.highest);
-    } else {
-      rare_path<"recovery: the newest catalog may be gone">();
-      const auto has_segments = [](const NodeEvidence& it) {
-        return it.reply && it.reply->has_segments();
-      };
-      if (take_order_to_discard() || std::ranges::none_of(*nodes, has_segments))
-        co_return pb::Catalog();
-      wait_.set(
-          is_mixed ? "an operator: it has served from an old copy of its disk, so its newest list "
-                     "of pool pages may name stale ones"
-                   : fmt::format(
-                         "an operator: it has lost its disk, and its newest list of pool pages may "
-                         "have been lost with the disks of {}",
-                         proof.obstacles.empty() ? "two pool nodes" : names_of(proof.obstacles)),
-          pb::DISCARD_PAGES,
-          fmt::format("All of its pages in the pool are deleted ({} by the newest list that "
-                      "survives), and read as errors until they are written again.",
-                      size_of_pages(proof.highest.segments())));
     }
+    rare_path<"recovery: the newest catalog may be gone">();
+    if (take_order_to_discard() || (!has_segments && !is_in_doubt)) co_return pb::Catalog();
+    wait_for_order(proof, is_proved, is_in_doubt);
   }
+}
+
+// A catalog is on two nodes and a manifest on at least two, so one changed node loses neither. A
+// node that has drained counts as changed, since the restored etcd may have let it run again.
+bool Recovery::may_rest_on_forgotten_records(const std::vector<NodeEvidence>& nodes,
+                                             const pb::Catalog& catalog) const {
+  if (!is_restored_since(roll_call_, era_)) return manifest_number_ < decode(roll_call_.manifest());
+  const size_t drained = std::ranges::count_if(index_.members().members(), [](const auto& it) {
+    return it.state() == pb::PoolMember::LEFT && !it.retired();
+  });
+  return nodes.size() < 2 || count_changed_nodes(nodes, catalog, era_) + drained >= 2;
+}
+
+// The status names first the order that is more likely to be right.
+void Recovery::wait_for_order(const CatalogProof& proof, bool is_proved, bool are_vms_in_doubt) {
+  const std::string size = size_of_pages(proof.highest.segments());
+  const char* about_vms =
+      are_vms_in_doubt ? " VMs that were removed may come back, and new ones may be missing." : "";
+  const std::string cost_of_trust = fmt::format(
+      "The {} of pool pages in the newest list that survives come back, and any others are "
+      "deleted. If a newer list was lost, guests will read stale pages without any error.{}",
+      size, about_vms);
+  const std::string cost_of_discarding = fmt::format(
+      "All of its pages in the pool are deleted ({} by the newest list that survives), and read as "
+      "errors until they are written again.{}",
+      size, about_vms);
+  if (is_proved) {
+    wait_.set(
+        "an operator: it has lost its disk, and since etcd was restored, nothing shows that the "
+        "pool still has its newest lists of pages and VMs",
+        pb::TRUST_CATALOG, cost_of_trust, pb::DISCARD_PAGES, cost_of_discarding);
+    return;
+  }
+  wait_.set(index_.start_state().is_mixed()
+                ? "an operator: it has served from an old copy of its disk, so its newest list of "
+                  "pool pages may name stale ones"
+                : "an operator: it has lost its disk, and its newest list of pool pages may have "
+                  "been lost with the disks of " +
+                      (proof.obstacles.empty() ? "two pool nodes" : node_names(proof.obstacles)),
+            pb::DISCARD_PAGES, cost_of_discarding, pb::TRUST_CATALOG, cost_of_trust);
 }
 
 // The same question fences the nodes, which leaves an earlier epoch no two nodes to write to.
@@ -337,11 +385,16 @@ Task<std::optional<std::vector<NodeEvidence>>> Recovery::poll_nodes() {
       links_.all() != asked) {
     co_return std::nullopt;
   }
+  const auto era = co_await registry_.era();
+  if (!era) co_return std::nullopt;
+  era_ = *era;
 
   // A registry that has gone back in time may lack members that this host or other members
   // remember.
   std::map<uint32_t, NodeEvidence> by_id;
   const pb::DiskRecord own = signed_part_of(links_.signer(), links_.owner(), *own_record);
+  roll_call_ = own.roll_call();
+  floor_ = std::max(floor_, decode(roll_call_.catalog()));
   for (const uint32_t known : own.pool_members()) by_id.try_emplace(known);
   for (size_t i = 0; i < asked.size(); ++i) {
     NodeEvidence& node = by_id[asked[i]->member.id()];

@@ -2,7 +2,8 @@
 // and their pages from the pool's newest catalog. Every other page of theirs is lost.
 //
 // What a recovery does not adopt is deleted afterwards. So while the pool holds pages that it
-// cannot prove current or cannot list, it waits, until an operator tells it to discard them.
+// cannot prove current or cannot list, it waits, until an operator tells it to discard them,
+// or to trust the newest catalog that survives.
 #pragma once
 
 #include "format/refusal.h"
@@ -37,11 +38,16 @@ class Recovery {
  private:
   using Listed = std::vector<pb::Catalog::Segment>;
 
+  Task<uint64_t> read_last_restore();
   Task<std::vector<pb::VmSpec>> read_vms();
   Task<> add_forgotten_vms(std::vector<pb::VmSpec>& vms);
   void note_floor(const pb::CatalogFloor& floor);
   void note_manifest(const pb::SealedManifest& sealed);
-  Task<pb::Catalog> find_catalog();
+  Task<pb::Catalog> find_vms_and_catalog(std::vector<pb::VmSpec>& vms);
+  Task<pb::Catalog> find_catalog(bool has_vms);
+  bool may_rest_on_forgotten_records(const std::vector<NodeEvidence>& nodes,
+                                     const pb::Catalog& catalog) const;
+  void wait_for_order(const CatalogProof& proof, bool is_proved, bool are_vms_in_doubt);
   Task<std::optional<std::vector<NodeEvidence>>> poll_nodes();
   bool is_credible(PoolNodeId node, const pb::Reply& reply) const;
   Task<bool> read_other_parts(const std::vector<NodeEvidence>& nodes, pb::Catalog& catalog);
@@ -77,6 +83,8 @@ class Recovery {
   bool has_discarded_ = false;
   bool has_index_ = false;  // In find_moved_pages().
   bool is_catalog_proved_ = true;
+  pb::Era era_;  // These two as of the last poll.
+  pb::RollCall roll_call_;
   Serial floor_;
   Serial manifest_number_;
   pb::Manifest manifest_;                 // The highest that a node has shown.

@@ -15,8 +15,9 @@ class StartWait {
   explicit StartWait(Loop& loop) : changed_(loop) {}
 
   // `what` completes "waiting for". `cost` says what the remedy would lose or put at risk. An
-  // order to discard pages lapses unless the cost is still the same.
-  void set(std::string what, pb::Remedy remedy = pb::NO_REMEDY, std::string cost = {});
+  // order about pool pages lapses unless its cost is still the same.
+  void set(std::string what, pb::Remedy remedy = pb::NO_REMEDY, std::string cost = {},
+           pb::Remedy other_remedy = pb::NO_REMEDY, std::string other_cost = {});
   const pb::ShardStatus& status() const { return status_; }
 
   // The operator's order. It fails unless that remedy is on offer, at the cost that the operator
@@ -34,6 +35,7 @@ class StartWait {
 
   pb::ShardStatus status_;
   pb::Remedy applied_ = pb::NO_REMEDY;
+  std::string applied_cost_;
   Signal changed_;
 };
 

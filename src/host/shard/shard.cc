@@ -12,6 +12,7 @@
 #include "host/recovery/branch.h"
 #include "host/recovery/disk_evidence.h"
 #include "host/recovery/recovery.h"
+#include "host/recovery/roll_call.h"
 #include "host/recovery/tuning.h"
 #include "host/shard/admission.h"
 #include "host/shard/reporter.h"
@@ -33,6 +34,12 @@ constexpr auto kCostOfTrust =
 constexpr auto kCostOfTrustingAnotherHistory =
     "Writes that were never answered may appear or vanish, though guests have read or freed those "
     "pages since. Nothing else is lost. To avoid that, start the host on the other copy instead.";
+constexpr auto kCostOfStartingAfresh =
+    "If this host has ever used a pool, the VMs and pages that it has there, or the writes that it "
+    "takes from now on, will be lost. Remove `has_pool = false` from its config instead. Otherwise "
+    "nothing is lost.";
+constexpr auto kDiskInDoubt =
+    "an operator: etcd was restored, and may have forgotten that this disk is out of date";
 
 Journal::Options journal_options(const ShardOptions& options, uint64_t nvm_bytes) {
   return {.label = fmt::format("{} of cluster {}", host_name(options.owner), options.cluster),
@@ -47,6 +54,10 @@ Journal::Options journal_options(const ShardOptions& options, uint64_t nvm_bytes
 // point.
 bool is_later_boot(Epoch other, Epoch own) {
   return std::to_underlying(other) - std::to_underlying(own) <= tuning::kMaxBootsOfAnotherCopy;
+}
+
+std::string absent_since_restore(const DiskEvidence& evidence) {
+  return node_names(evidence.unheard()) + " to answer and catch up, since etcd was restored";
 }
 
 // A host that has lost its disk may know fewer members than its record, so only a drain removes
@@ -101,6 +112,8 @@ struct Shard::Parts {
   std::optional<Cleaner> cleaner;
   std::optional<Compactor> compactor;
   std::optional<Admission> admission;
+  std::optional<HostRollCall> roll_call;
+  std::optional<uint64_t> checked_after;  // Era.restore, when etcd spoke of the disk.
   CommitCounter last_change;      // By etcd, the pool and the rollback marker, at this start.
   Shown shown;                    // By etcd and the pool.
   CommitCounter abandoned_start;  // etcd calls it shown, but it has never served.
@@ -123,6 +136,7 @@ struct Shard::Parts {
   }
 
   Task<Result<>> gather_evidence();
+  bool may_start_after_restore(const DiskEvidence& evidence);
   Opinions opinions_in(const DiskEvidence& evidence) const;
   void check_branch(const DiskEvidence& evidence);
   void check_sent_note(const DiskEvidence& evidence);
@@ -186,10 +200,16 @@ Task<Result<>> Shard::Parts::gather_evidence() {
     std::optional<std::string> unlisted;
     if (const auto node = evidence.unlisted_node(); node && evidence.has_registry())
       unlisted = node_name(*node) + " to start or be retired, since it may know this host";
+    const bool marker_vouches = last_acknowledged && journal.has_own_marker() &&
+                                disk >= std::max(*last_acknowledged, evidence.furthest());
     if (index.start_state().recovering() || disk < last_change || is_found_old) {
       wait.take(pb::TRUST_DISK);  // That order was for a disk in doubt, not for an old one.
       if (!std::exchange(has_warned, true)) {
         spdlog::warn("this disk is old or empty; if it is the wrong one, stop this daemon now");
+      }
+      if (evidence.may_have_forgotten() && !evidence.unheard().empty()) {
+        wait.set(absent_since_restore(evidence));
+        continue;
       }
       wait.set(
           unlisted.value_or("etcd and all pool nodes but one, to recover after losing its disk"));
@@ -203,11 +223,10 @@ Task<Result<>> Shard::Parts::gather_evidence() {
                pb::TRUST_DISK, kCostOfTrustingAnotherHistory);
       accepts_contradiction = wait.take(pb::TRUST_DISK);
     } else if (has_full_evidence) {
-      break;
+      if (marker_vouches || may_start_after_restore(evidence)) break;
     } else if (unlisted) {
       wait.set(*unlisted);
-    } else if (last_acknowledged && journal.has_own_marker() &&
-               disk >= std::max(*last_acknowledged, evidence.furthest())) {
+    } else if (marker_vouches) {
       // A disk that is behind another run needs a majority, since that run may have had none.
       wait.set("etcd and the pool, to confirm that its disk is current");
       if (is_late) break;
@@ -225,6 +244,7 @@ Task<Result<>> Shard::Parts::gather_evidence() {
   }
   if (!evidence.has_registry() || !evidence.has_pool_majority())
     unconfirmed = opinions_in(evidence);
+  if (evidence.has_registry()) checked_after = evidence.era().restore();
   is_known_to_pool = !evidence.manifests().empty();
   disk_check.add_evidence(evidence.furthest());
   disk_check.note_issued(evidence.fenced_incarnation());
@@ -235,6 +255,27 @@ Task<Result<>> Shard::Parts::gather_evidence() {
     for (const uint64_t known : manifest.machines()) disk_check.add_machine(MachineId{known});
   }
   co_return co_await secret_check.finish(evidence.manifests());
+}
+
+// For a disk that nothing has shown to be old. A restored etcd may have had the only record of a
+// later commit, so the pool can prove such a disk old, but never current.
+bool Shard::Parts::may_start_after_restore(const DiskEvidence& evidence) {
+  if (!evidence.may_have_forgotten()) return true;
+  const bool is_blank = journal.counter() == CommitCounter{};
+  if (!evidence.unheard().empty()) {
+    wait.set(absent_since_restore(evidence), is_blank ? pb::NO_REMEDY : pb::TRUST_DISK,
+             is_blank ? "" : kCostOfTrust);
+  } else if (!is_blank) {
+    wait.set(kDiskInDoubt, pb::TRUST_DISK, kCostOfTrust);
+  } else if (!options.has_pool && !evidence.knows_pool()) {
+    wait.set(
+        "an operator: its disk is empty, etcd was restored, and only its config says that it has "
+        "no pool",
+        pb::TRUST_DISK, kCostOfStartingAfresh);
+  } else {
+    return true;
+  }
+  return wait.take(pb::TRUST_DISK);
 }
 
 Shard::Parts::Opinions Shard::Parts::opinions_in(const DiskEvidence& evidence) const {
@@ -366,6 +407,12 @@ Task<Epoch> Shard::Parts::begin_epoch() {
   disk_check.follows_another_machine = index.start_state().follows_another_machine();
   const DiskVerdict verdict = co_await examine_disk();
   const bool recovering = verdict.lost_data || is_found_old || index.start_state().recovering();
+  if (!recovering && checked_after && disk_check.issued_in() &&
+      disk_check.issued_in() != checked_after) {
+    rare_path<"host: etcd is restored just after it has confirmed a disk">();
+    for (wait.set(kDiskInDoubt, pb::TRUST_DISK, kCostOfTrust); !wait.take(pb::TRUST_DISK);)
+      co_await machine.loop.sleep(tuning::kDiskEvidencePollInterval);
+  }
   if (recovering) spdlog::warn("this disk is old or empty; recovering what the pool holds");
   if (recovering && callbacks.on_recovery) {
     if (const Result<> told = callbacks.on_recovery(); !told)
@@ -506,6 +553,14 @@ Task<> Shard::Parts::join_pool() {
     co_await unless_trusted("etcd and a majority of the pool nodes, to fence its earlier runs",
                             progress->fence_majority());
   }
+  // A restore may have let etcd issue this incarnation again. From now on the pool's fence prevents
+  // that, so one look is enough.
+  if (recovering) {
+    wait.set("etcd, to record its recovery");
+    co_await disk_check.confirm(/*insist=*/true);
+  } else if (rebooted) {
+    co_await unless_trusted("etcd, to record its reboot", disk_check.confirm(/*insist=*/true));
+  }
   if (index.start_state().is_overtaken()) {
     Recovery recovery(machine, {options.has_pool, options.secret}, *links, index, index_writer,
                       stats.corrupt_reads, wait);
@@ -554,8 +609,9 @@ Task<> Shard::Parts::join_pool() {
 Task<> Shard::Parts::outlast_former_machine() {
   if (!disk_check.follows_another_machine) co_return;
   wait.set("etcd, to fence its former machine");
-  for (Retry retry(machine.loop, tuning::kRecoveryRetry); !co_await progress->record_in_registry();)
-    co_await retry.wait();
+  Retry retry(machine.loop, tuning::kRecoveryRetry);
+  while (is_stepping_down || (unconfirmed && !unconfirmed->registry)) co_await retry.wait();
+  co_await disk_check.confirm(/*insist=*/true);
   wait.set("the lease of its former machine to run out, which takes 33 s");
   co_await outlast_lease(machine.loop);
   disk_check.follows_another_machine = false;
@@ -608,6 +664,8 @@ void Shard::Parts::serve() {
       pool->catalog, *manifest, *progress,
       Admission::Callbacks{std::bind_front(&Parts::open_vm, this), callbacks.on_close});
   earlier_guests.reset();
+  roll_call.emplace(loop, journal, disk_check, *links, pool->catalog, *manifest,
+                    [this] { return !unconfirmed && !is_stepping_down; });
 }
 
 std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
@@ -738,6 +796,7 @@ pb::ShardStatus Shard::status() const {
   pb::ShardStatus status = parts.reporter.status(*parts.links, *parts.admission);
   *status.mutable_memory() = parts.budget.status(parts.options.stall_target);
   status.set_lacks_third_record(parts.pool->catalog.lacks_third_record());
+  status.set_roll_call_waits_for(parts.roll_call->waiting_for());
   status.set_joins_no_pool(!parts.options.has_pool && parts.links->all().empty());
   if (parts.lease.is_awaited()) {
     status.set_awaits_lease(true);

@@ -30,11 +30,12 @@ Task<> ThirdRecord::record_commit(Future<> committed, PoolNodeId partner, Promis
   for (;; co_await answered_.wait_for(late_after())) {
     const size_t needed = third_nodes_needed();
     const Tally tally = ask_third_nodes(counter, partner);
-    if (tally.recorded >= needed || disk_check_.published() >= counter) co_return done.set(true);
+    if (tally.recorded >= needed || disk_check_.recorded() >= counter) co_return done.set(true);
     if (tally.recorded + tally.awaited_soon >= needed) continue;
     disk_check_.publish_soon(counter);
     if (tally.recorded + tally.awaited < needed &&
-        disk_check_.unanswered_since() < loop_.now() - tuning::kThirdRecordRegistryTimeout) {
+        (disk_check_.owes_roll_call() ||
+         disk_check_.unanswered_since() < loop_.now() - tuning::kThirdRecordRegistryTimeout)) {
       rare_path<"third record: neither etcd nor enough third nodes are in reach">();
       co_return done.set(false);
     }

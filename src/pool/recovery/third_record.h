@@ -4,7 +4,7 @@
 // the catalog back, may have lost its own disk. So before a node acknowledges a catalog, its commit
 // counter is with so many *third nodes* that the rest could not confirm an earlier disk
 // (rollback_check.h), or else in the registry. Such a disk is then found to be old, and the two
-// admit a joint loss (catch_up.h).
+// admit a joint loss (catch_up.h). A restored registry counts only after roll_call.h is done.
 //
 // While neither is in reach, the node's answer says so, and the catalog does not count until its
 // host has made up for that (host/pool_client/floor_recorder.h). The node's loop owns this.

@@ -128,6 +128,47 @@ TEST(ReplacedPoolNodeAndAnAbsentPeer, NorIfEtcdHasForgottenTheSecondDaemon) {
   }
 }
 
+// Whether the pair has stored the catalog, and has made its third record.
+bool catalog_counts(TestOwner& owner, uint32_t node, uint32_t partner, uint64_t number) {
+  pb::Request request;
+  *request.mutable_put_catalog()->mutable_update() = TestOwner::catalog(number);
+  request.mutable_put_catalog()->set_partner(partner);
+  const pb::Reply reply = owner.call(node, request);
+  return outcome(reply) && reply.third_nodes_needed() == 0;
+}
+
+// Node 1 has no bar against the first daemon, since it has lost its disk. Both reach etcd.
+TEST(ReplacedPoolNodeAndAnAbsentPeer, NorIfThePeerHasLostItsDiskToo) {
+  TestPool pool{4};
+  TestOwner owner{pool};
+  sim::Computer& first = pool.nodes[0].computer;
+  const sim::Etcd::Keys backup = pool.world.etcd.keys;
+  first.etcd.cut_off = true;
+  for (const uint32_t n : {1, 2, 3}) part(pool, first, pool.nodes[n].computer);
+  TestPool::Node second(pool.world, 0, 16 * kMiB);
+  second.computer.boot();
+  second.running = std::make_unique<PoolNode>(
+      second.computer.machine(), PoolNodeOptions{"test", second.id, "elsewhere", "elsewhere"});
+  ASSERT_TRUE(pool.world.run(second.running->start()));
+  ASSERT_TRUE(pool.world.run_until([&] { return second.running->status().caught_up(); }, 30s));
+  second.computer.etcd.cut_off = true;
+  for (const uint32_t n : {2, 3}) pool.nodes[n].computer.etcd.cut_off = true;
+  pool.replace_disk(1);
+  pool.world.run_for(1s);
+  pool.world.etcd.restore(backup);
+
+  pool.world.fabric.mend_all();
+  for (const uint32_t n : {2, 3}) part(pool, first, pool.nodes[n].computer);
+  part(pool, second.computer, pool.nodes[1].computer);
+  first.etcd.cut_off = false;
+  pool.start(1);
+  for (uint64_t number = 1; number < 20; number += 2) {
+    pool.world.run_for(1s);
+    EXPECT_FALSE(catalog_counts(owner, 0, 1, number));
+    EXPECT_FALSE(catalog_counts(owner, 1, 0, number + 1));
+  }
+}
+
 // Takes the place of node 2, and gives every request the same answer.
 struct Liar {
   Liar(TestPool& pool, const pb::Reply& reply) : computer(pool.nodes[2].computer) {

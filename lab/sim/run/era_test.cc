@@ -1,0 +1,358 @@
+// A restore of etcd that its supervisor has noticed. The model fails the run at a stale page, or at
+// one that is lost although it had a copy.
+#include <gtest/gtest.h>
+
+#include "admin/removal.h"
+#include "host/recovery/catalog_proof.h"
+#include "sim/faults/faults.h"
+#include "sim/run/test_paired_host.h"
+
+namespace tierswap::sim {
+namespace {
+
+struct Restore : PairedHost {
+  explicit Restore(uint32_t pool_nodes = 3) : PairedHost(1, pool_nodes) {
+    note_pages_settled_in_pool();
+  }
+
+  bool host_serves() {
+    return world.run_until([&] { return host.serving(); }, 20s);
+  }
+  void reboot(Node& victim) {
+    victim.lose_power();
+    victim.start();
+  }
+  void cut_host_off_from_pool() {
+    for (PoolServer* server : cluster.pool()) part(host, *server);
+    world.run_for(3s);
+  }
+  void order(pb::Remedy remedy) {
+    ASSERT_FALSE(host_serves());
+    ASSERT_TRUE(host.shard().override_start(remedy)) << host.waiting_for();
+    ASSERT_TRUE(host_serves()) << host.waiting_for();
+  }
+  void retire_by_force(PoolServer& server) {
+    server.expect_retirement();
+    cluster.note_lost_disk(server);
+    Removal removal(cluster.admin.process, cluster.admin.port, cluster.admin.etcd);
+    const uint32_t id = std::to_underlying(server.options().id);
+    ASSERT_TRUE(world.run(removal.remove_pool_node({.id = id, .force = true})));
+  }
+  Result<> write_local_page() { return try_to_write(&PageLocation::is_local); }
+  Image disk_of(Node& any) { return any.computer().disk.durable(); }
+
+  Etcd::Keys backup = world.etcd.keys;
+};
+
+struct RestoredEtcd : testing::Test, Restore {};
+
+TEST_F(RestoredEtcd, RunningNodesNeedNoOrderAndAreAsBeforeAfterTheirRollCall) {
+  for (const Etcd::Keys& keys : {backup, Etcd::Keys()}) {
+    world.etcd.restore(keys);
+    EXPECT_TRUE(write_local_page());
+    overwrite_pool_page();
+    heal();
+    reboot(host);
+    ASSERT_TRUE(host_serves()) << host.waiting_for();
+    cut_host_off_from_pool();
+    EXPECT_TRUE(write_local_page());
+    world.fabric.mend_all();
+  }
+  read_everything();
+}
+
+TEST_F(RestoredEtcd, ARestartedDaemonNeedsNoOrder) {
+  host.kill();
+  node(2).kill();
+  world.etcd.restore(backup);
+  host.start();
+  ASSERT_TRUE(host_serves()) << host.waiting_for();
+  EXPECT_TRUE(write_local_page());
+  read_everything();
+}
+
+TEST_F(RestoredEtcd, ARebootedHostWaitsForThePoolAndThenForAnOrder) {
+  host.lose_power();
+  node(2).kill();
+  world.etcd.restore(backup);
+  host.start();
+  EXPECT_FALSE(host_serves());
+  EXPECT_TRUE(host.waiting_for().starts_with("pool/2 to answer")) << host.waiting_for();
+  node(2).start();
+  EXPECT_FALSE(host_serves());
+  EXPECT_TRUE(host.waiting_for().starts_with("an operator")) << host.waiting_for();
+  host.kill();  // The wait has left no rollback marker.
+  host.start();
+  order(pb::TRUST_DISK);
+  heal();
+  read_everything();
+}
+
+// Only etcd has recorded the write.
+TEST_F(RestoredEtcd, AnOldDiskIsNotTakenForCurrent) {
+  cut_host_off_from_pool();
+  for (PoolServer* server : cluster.pool()) server->computer().etcd.cut_off = true;
+  backup = world.etcd.keys;
+  const Image old = disk_of(host);
+  ASSERT_TRUE(write_local_page());
+  replace_disk(host, old);
+  world.etcd.restore(backup);
+  start_all();
+  if (host_serves()) read_everything();
+  EXPECT_EQ(host.remedy(), pb::TRUST_DISK);
+
+  // The operator empties it. That recovery cannot know of the write either.
+  replace_disk(host, {});
+  host.start();
+  heal();
+  read_everything();
+  replace_disk(host, old);
+  host.start();
+  if (host_serves()) read_everything();
+  EXPECT_EQ(host.remedy(), pb::TRUST_DISK);
+}
+
+TEST_F(RestoredEtcd, NorIfTheRestoreComesAtAnyMomentOfItsStart) {
+  for (Duration delay = 0ms; delay < 40ms; delay += 2ms) {
+    Restore run;
+    run.host.lose_power();
+    run.host.start();
+    run.world.run_for(delay);
+    const auto issued = [&] {
+      return run.world.run(run.cluster.registry.disk("host/0"))->issued();
+    };
+    run.host.computer().process.pause();
+    run.world.run_for(100ms);
+    const bool has_incarnation = issued() > 1;
+    run.world.etcd.restore(run.backup);
+    run.host.computer().process.resume();
+    EXPECT_TRUE(!run.host_serves() || has_incarnation);
+  }
+}
+
+TEST_F(RestoredEtcd, ALostHostDiskNeedsTheWholePoolButNoOrder) {
+  replace_disk(host, {});
+  node(2).kill();
+  world.etcd.restore(backup);
+  reboot(node(0));
+  host.start();
+  EXPECT_FALSE(host_serves());
+  EXPECT_TRUE(host.waiting_for().starts_with("pool/2 to answer")) << host.waiting_for();
+  node(2).start();
+  heal();
+  read_everything();
+}
+
+TEST_F(RestoredEtcd, ButAnOrderIfTwoPoolNodesHaveRebooted) {
+  replace_disk(host, {});
+  world.etcd.restore(backup);
+  for (const size_t i : {0, 1}) reboot(node(i));
+  host.start();
+  EXPECT_FALSE(host_serves());
+  EXPECT_EQ(host.remedy(), pb::TRUST_CATALOG);
+  EXPECT_FALSE(host.shard().override_start(pb::TRUST_CATALOG, "another cost"));
+  order(pb::TRUST_CATALOG);
+  heal();
+  read_everything();
+}
+
+TEST_F(RestoredEtcd, AnAbsentNodeHoldsUpTheRollCallUntilItIsRetired) {
+  node(2).kill();
+  world.etcd.restore(backup);
+  world.run_for(15s);
+  EXPECT_EQ(host.shard().status().roll_call_waits_for(), "pool/2");
+  EXPECT_EQ(node(0).status().roll_call_waits_for(), "pool/2");
+  EXPECT_TRUE(write_local_page());
+  EXPECT_FALSE(try_to_write(&PageLocation::in_pool));
+  read_everything();
+  retire_by_force(node(2));
+  heal();
+  EXPECT_EQ(host.shard().status().roll_call_waits_for(), "");
+  EXPECT_EQ(node(0).status().roll_call_waits_for(), "");
+  overwrite_pool_page();
+}
+
+TEST_F(RestoredEtcd, ASwapDiskNeedsThePoolOnceAfterAColdStart) {
+  cut_host_off_from_pool();
+  world.etcd.begin_era(EraCause::cold_start);
+  world.run_for(2s);
+  EXPECT_FALSE(write_local_page());
+  node(2).kill();
+  world.fabric.mend_all();
+  world.run_for(5s);
+  cut_host_off_from_pool();
+  EXPECT_TRUE(write_local_page());
+}
+
+TEST_F(RestoredEtcd, AColdStartBesideAnAbsentNodeDelaysNoHost) {
+  world.etcd.begin_era(EraCause::restore);
+  heal();
+  node(2).kill();
+  world.etcd.begin_era(EraCause::cold_start);
+  reboot(host);
+  ASSERT_TRUE(host_serves()) << host.waiting_for();
+  overwrite_pool_page();
+  read_everything();
+}
+
+TEST(NewCluster, NeedsNoOrderAndNoRollCall) {
+  Simulation sim(1, {.pool_nodes = 3});
+  sim.world.etcd.begin_era(EraCause::new_cluster);
+  for (PoolServer* server : sim.cluster.pool()) server->start();
+  sim.world.run_for(5s);
+  sim.cluster.pool()[2]->kill();
+  Host& host = sim.cluster.hosts.front();
+  host.start();
+  EXPECT_TRUE(sim.world.run_until([&] { return host.serving(); }, 20s)) << host.waiting_for();
+  sim.world.run_for(5s);
+  EXPECT_EQ(host.shard().status().roll_call_waits_for(), "");
+}
+
+// In a pool of two, only etcd had the third record. The host outlives the restore, so no order is
+// needed for that, but it does not write another catalog before the disks are harmed.
+TEST(RollCall, StandsInForTheThirdRecordThatEtcdHasForgotten) {
+  Restore run(2);
+  const std::array old = {run.disk_of(run.node(0)), run.disk_of(run.node(1))};
+  run.overwrite_pool_page();
+  for (const size_t i : {0, 1}) {  // They forget which commit etcd has recorded.
+    run.node(i).kill();
+    run.node(i).start();
+  }
+  run.world.etcd.restore(run.backup);
+  run.heal();
+  // As if they had committed nothing since.
+  for (const char* key : {"disks/pool/0", "disks/pool/1"})
+    run.world.etcd.keys[key] = run.backup[key];
+  run.replace_disk(run.host, {});
+  for (const size_t i : {0, 1}) run.replace_disk(run.node(i), old.at(i));
+  run.expect_host_to_wait();
+}
+
+// The host has yet to write the tombstone again.
+TEST(RollCall, AndForARemoval) {
+  Restore run;
+  run.cluster.order_vm(run.host, 16, Activity::rest, "removed");
+  run.heal();
+  run.backup = run.world.etcd.keys;
+  const std::array old = {run.disk_of(run.node(0)), run.disk_of(run.node(1)),
+                          run.disk_of(run.node(2))};
+  run.host.order_removal("removed");
+  run.heal();
+  run.world.etcd.restore(run.backup);
+  run.heal();
+  std::erase_if(run.world.etcd.keys,
+                [](const auto& it) { return it.first.starts_with("removed/"); });
+  run.replace_disk(run.host, {});
+  for (const size_t i : {0, 1, 2}) run.replace_disk(run.node(i), old.at(i));
+  run.start_all();
+  EXPECT_FALSE(run.host_serves());
+  EXPECT_TRUE(run.host.shard().status().cost_of_remedy().contains("VMs that were removed"));
+}
+
+// In a large pool, a node that runs again after its drain may find enough third nodes.
+TEST(ChangedNodes, IncludeOneThatHasDrained) {
+  Restore run(4);
+  run.world.run(order_drain(run.cluster, run.node(3)));
+  run.heal();
+  run.note_pages_settled_in_pool();
+  run.replace_disk(run.host, {});
+  run.world.etcd.restore(run.world.etcd.keys);
+  run.reboot(run.node(0));
+  run.host.start();
+  run.order(pb::TRUST_CATALOG);
+  run.read_everything();
+}
+
+TEST(ChangedNodes, IncludeOneWhoseIncarnationWasIssuedAgain) {
+  pb::Era era;
+  era.set_restore(7);
+  pb::Catalog catalog;
+  (*catalog.mutable_incarnations())[0] = 5;
+  NodeEvidence node{.reply = pb::FenceReply()};
+  node.reply->set_incarnation(5);
+  EXPECT_EQ(count_changed_nodes({node}, catalog, era), 0);
+  node.record.set_issued_in(era.restore());
+  EXPECT_EQ(count_changed_nodes({node}, catalog, era), 1);
+}
+
+// Node 0 has drained, which only the last two nodes know. While they are down, etcd forgets it, and
+// node 0 comes back on an empty disk. The host has missed the drain. Then etcd forgets that run
+// too, and the other node of the pair loses its disk.
+TEST(DrainedNodeThatRanAgain, CostsNoStalePage) {
+  for (const uint32_t nodes : {4, 5}) {
+    SCOPED_TRACE(nodes);
+    Restore run(nodes);
+    const std::vector<PoolServer*> pool = run.cluster.pool();
+    const auto unaware = std::span(pool).subspan(1, nodes - 3);
+    run.host.kill();
+    for (PoolServer* server : unaware) server->computer().etcd.cut_off = true;
+    run.world.run(order_drain(run.cluster, *pool[0]));
+    ASSERT_TRUE(
+        run.world.run_until([&] { return pool.back()->status().seen_drained_size() > 0; }, 60s));
+    run.world.run_for(5s);
+    for (PoolServer* server : std::span(pool).last(2)) server->kill();
+    run.replace_disk(*pool[0], {});
+    run.world.etcd.restore(run.backup);
+    for (PoolServer* server : unaware) server->computer().etcd.cut_off = false;
+    for (PoolServer* server : std::span(pool).subspan(2)) run.part(run.host, *server);
+    pool[0]->start();
+    run.host.start();
+    ASSERT_TRUE(run.host_serves());
+    run.world.run_for(5s);
+    EXPECT_FALSE(run.try_to_write(&PageLocation::in_pool));
+
+    pool[0]->kill();
+    run.replace_disk(*pool[1], {});
+    run.replace_disk(run.host, {});
+    run.world.etcd.restore(run.backup);
+    run.world.fabric.mend_all();
+    for (PoolServer* server : std::span(pool).subspan(1)) server->start();
+    run.world.run_for(20s);
+    run.host.start();
+    if (run.host_serves()) run.read_everything();
+    EXPECT_FALSE(run.host.serving());
+  }
+}
+
+// Node 2 was replaced as a partner, and has returned in a new term. No witness has that term any
+// more, as if it had left with a node that drained. So node 0 relies on the obsolete hand-over.
+TEST_F(RestoredEtcd, ATermThatEveryWitnessHasLostCostsNoStalePage) {
+  node(2).kill();
+  world.run_for(15s);
+  backup = world.etcd.keys;
+  node(2).start();
+  world.run_for(5s);
+  part(host, node(1));
+  world.run_for(3s);
+  overwrite_pool_page();
+  node(2).kill();
+  for (const size_t i : {0, 1}) {
+    node(i).computer().port.tamper = [](bool is_reply, Bytes& message) {
+      pb::Reply reply;
+      if (!is_reply || !reply.ParseFromString(message)) return;
+      const auto forget = [](auto& records) {
+        for (pb::PeerCounter& record : records) {
+          if (record.node() == 2) record.clear_term();
+        }
+      };
+      if (reply.has_witness_report()) forget(*reply.mutable_witness_report()->mutable_records());
+      if (reply.has_fence()) forget(*reply.mutable_fence()->mutable_witnessed());
+      message = reply.SerializeAsString();
+    };
+  }
+  replace_disk(node(0), {});
+  replace_disk(host, {});
+  world.etcd.restore(backup);
+  world.fabric.mend_all();
+  node(0).start();
+  host.start();
+  if (host_serves()) read_everything();
+  EXPECT_TRUE(node(0).status().caught_up());
+  EXPECT_TRUE(host.waiting_for().starts_with("pool/2 to answer")) << host.waiting_for();
+  node(2).start();
+  ASSERT_TRUE(host_serves()) << host.waiting_for();
+  read_everything();
+}
+
+}  // namespace
+}  // namespace tierswap::sim

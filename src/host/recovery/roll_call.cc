@@ -1,0 +1,87 @@
+#include "host/recovery/roll_call.h"
+
+#include "base/rare_path.h"
+#include "host/recovery/tuning.h"
+#include "registry/tuning.h"
+
+namespace tierswap {
+
+HostRollCall::HostRollCall(Loop& loop, const Journal& journal, DiskCheck& disk_check,
+                           PoolLinks& links, const CatalogPublisher& catalog,
+                           const ManifestPublisher& manifest, std::function<bool()> is_confirmed)
+    : loop_(loop),
+      journal_(journal),
+      disk_check_(disk_check),
+      links_(links),
+      catalog_(catalog),
+      manifest_(manifest),
+      is_confirmed_(std::move(is_confirmed)) {
+  scope_.spawn(run());
+}
+
+Task<> HostRollCall::run() {
+  for (;; co_await loop_.sleep(tuning::kRollCallInterval)) {
+    if (!disk_check_.owes_roll_call()) waiting_for_.clear();
+    const pb::Era era = co_await disk_check_.until_roll_call_is_owed();
+    is_after_restore_ = is_restored_since(disk_check_.last_roll_call(), era);
+    if (waiting_for_.empty()) waiting_for_ = "the pool";
+    waiting_for_ = co_await try_to_finish(era);
+  }
+}
+
+// Returns what it still waits for.
+Task<std::string> HostRollCall::try_to_finish(pb::Era era) {
+  pb::RollCall note = roll_call_in(era, disk_check_.last_roll_call());
+  if (!is_confirmed_()) co_return "a majority of the pool nodes, to confirm its disk";
+  if (!co_await links_.refresh()) co_return "etcd";
+  const bool has_pool = !manifest_.is_without_pool();
+  if (has_pool) {
+    const std::vector<PoolNodeId> unheard = co_await call_pool(era.id());
+    if (links_.all().empty()) co_return "the pool nodes to start";
+    if (is_after_restore_ ? !unheard.empty() : 2 * unheard.size() >= links_.all().size())
+      co_return node_names(unheard);
+  }
+  if (has_pool && is_after_restore_) {
+    if (std::string awaited = co_await await_roll_calls_of_pool(era); !awaited.empty())
+      co_return awaited;
+    if (!catalog_.has_published() || !manifest_.is_stored(manifest_.latest().count))
+      co_return "the pool to store its lists of pages and VMs";
+    *note.mutable_catalog() = encode(catalog_.acknowledged());
+    if (manifest_.latest().count > 0) *note.mutable_manifest() = encode(manifest_.latest());
+  }
+  if (is_after_restore_) {
+    rare_path<"host: a roll call after a restore">();
+    const CommitCounter disk = journal_.counter();
+    *note.mutable_counter() = encode(CommitCounter{disk.incarnation, disk.commits});
+  }
+  co_return co_await disk_check_.publish_roll_call(std::move(note)) ? "" : "etcd";
+}
+
+Task<std::string> HostRollCall::await_roll_calls_of_pool(pb::Era era) {
+  auto records = co_await links_.registry().pool_disks();
+  if (!records) co_return "etcd";
+  std::vector<PoolNodeId> late;
+  for (const Link& link : links_.all()) {
+    if (is_restored_since((*records)[link->id()].roll_call(), era)) late.push_back(link->id());
+  }
+  co_return late.empty() ? "" : node_names(late) + " to reach etcd and every other pool node";
+}
+
+// Returns the nodes that have yet to answer. One that has heard a successor stops this daemon.
+Task<std::vector<PoolNodeId>> HostRollCall::call_pool(uint64_t era) {
+  for (const Link& link : std::vector(links_.all())) {
+    if (heard_in_[link->id()] == era || !link->writes.responsive()) continue;
+    pb::Request request;
+    request.mutable_fence();
+    const pb::Reply reply = co_await links_.call(link, &PoolLink::writes, std::move(request),
+                                                 tuning::kMaxRecoveryCallTimeout);
+    if (reply.has_fence()) heard_in_[link->id()] = era;
+  }
+  std::vector<PoolNodeId> unheard;
+  for (const Link& link : links_.all()) {
+    if (heard_in_[link->id()] != era) unheard.push_back(link->id());
+  }
+  co_return unheard;
+}
+
+}  // namespace tierswap

@@ -12,6 +12,7 @@
 #include "pool/owners/retired_hosts.h"
 #include "pool/recovery/catalog_repair.h"
 #include "pool/recovery/counter_import.h"
+#include "pool/recovery/roll_call.h"
 #include "pool/repair/repair.h"
 #include "pool/repair/verification.h"
 #include "pool/store/changes.h"
@@ -56,6 +57,7 @@ struct Manager {
         rollback_check(loop, journal, state, membership, peers, witnesses, pairings, host_counters,
                        catch_up),
         third_record(loop, journal, state, peers, disk_check),
+        roll_call(loop, state, membership, peers, witnesses, catch_up, disk_check),
         replicas(loop, state, store, peers),
         rebalancer(membership, store, grants, peers, replicas),
         scrub(loop, journal, state, store, grants, peers, replicas, options.scrub_interval),
@@ -90,6 +92,7 @@ struct Manager {
     catch_up.start();
     host_counters.start();
     rollback_check.start([this] { return catch_up_while_serving(); });
+    roll_call.start();
     catalog_repair.start();
     disk_watch.start();
     scrub.start();
@@ -166,6 +169,7 @@ struct Manager {
   CatalogRepair catalog_repair;
   RollbackCheck rollback_check;
   ThirdRecord third_record;
+  PoolRollCall roll_call;
 
   ReplicaTracker replicas;
   Rebalancer rebalancer;
@@ -419,6 +423,7 @@ pb::PoolNodeStatus PoolNode::status() const {
   status.set_disk_has_failed(!manager.disk_watch.fault().empty());
   status.set_caught_up(parts_->has_started && !status.disk_has_failed() && manager.has_caught_up());
   status.set_waiting_for(parts_->has_started ? manager.waiting_for() : "etcd, to check its disk");
+  status.set_roll_call_waits_for(manager.roll_call.waiting_for());
   status.set_capacity_bytes(manager.grants.capacity());
   status.set_grantable_bytes(manager.grants.grantable());
   status.set_granted_bytes(manager.grants.granted());

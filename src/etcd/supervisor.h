@@ -3,7 +3,6 @@
 #pragma once
 
 #include "etcd/member_config.h"
-#include "etcd/wal_follower.h"
 #include "io/linux/fd.h"
 #include "io/linux/rollback_marker_file.h"
 
@@ -11,11 +10,6 @@ namespace tierswap {
 
 // The rollback marker, and a lock on it. A supervisor holds the lock until it exits, so the next
 // start always reads that supervisor's last write.
-inline CommitCounter as_final(CommitCounter counter) {
-  counter.machine = kFinalMarker;
-  return counter;
-}
-
 struct LockedMarker {
   Fd lock;
   std::unique_ptr<RollbackMarker> rollback_marker;

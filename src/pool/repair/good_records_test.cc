@@ -263,6 +263,17 @@ TEST_F(GoodRecords, OrIfEachHasOneThatTheOtherLacks) {
   });
 }
 
+// Both disks take the mended block, and go on misreading their half of the record.
+TEST_F(GoodRecords, OneThatWasSplicedIsKeptAlthoughNeitherDiskCanKeepItsBlock) {
+  for (const uint32_t n : {0, 1}) {
+    disk(n).on_read = [this, n, sector = find(n, n * kSectorSize)](uint64_t, uint64_t) {
+      disk(n).misread(sector, sim::Disk::Misread::wrong_bytes);
+    };
+  }
+  pool.world.run_for(90s);
+  expect_two_copies_of_all_but({});
+}
+
 TEST_F(GoodRecords, AVariantIsKeptForASummaryThatOnlyTheOtherNodeHas) {
   for (const uint32_t n : {0, 1}) spoil_record(n, 12);
   spoil_slot(1, 5);
@@ -397,6 +408,94 @@ TEST_F(GoodRecords, AForgeryWithoutTheSummaryCostsNoRecordAndNoSlot) {
   for (uint32_t slot = 0; slot < kSlots; ++slot) EXPECT_TRUE(serves(1, slot)) << slot;
   expect_only_under_its_generation(former);
   EXPECT_EQ(pool.status(1).damaged_segments(), 1);
+}
+
+// Damage has left some records with one copy, and the two nodes cannot make another by themselves.
+struct WaitingRepair : GoodRecords {
+  size_t copies_of(uint32_t slot) {
+    size_t copies = 0;
+    for (uint32_t n = 0; n < pool.nodes.size(); ++n) copies += serves(n, slot) ? 1 : 0;
+    return copies;
+  }
+  Result<> may_be_removed(uint32_t n) {
+    sim::Computer admin(pool.world, "admin");
+    pb::Request request;
+    request.mutable_verify_copies();
+    const std::string name = node_name(PoolNodeId{n});
+    Peer peer(admin.process, admin.port, name, name);
+    return outcome(pool.world.run(peer.call(request, 60s)));
+  }
+  // Each has a variant of the second block, in which one record is lost.
+  void give_both_a_variant() {
+    for (const uint32_t n : {0, 1}) {
+      spoil_record(n, 4);
+      spoil_record(n, 5 + n);
+    }
+    pool.world.run_for(90s);
+  }
+
+  // The wait costs no record, shows in the status, and keeps `pool rm` from taking the first node.
+  void expect_safe_wait(const std::set<uint32_t>& lost) {
+    for (const uint32_t restarted : {0, 1}) {
+      pool.start(restarted);
+      pool.world.run_for(90s);
+      EXPECT_GT(pool.single_copy_bytes(), 0);
+      for (uint32_t slot = 0; slot < kSlots; ++slot)
+        EXPECT_EQ(copies_of(slot) > 0, !lost.contains(slot)) << slot;
+    }
+    EXPECT_TRUE(failed_with(may_be_removed(0), Code::conflict));
+  }
+  void expect_second_copies_with_a_third_node(const std::set<uint32_t>& lost) {
+    pool.add_node();
+    pool.world.run_for(90s);
+    for (uint32_t slot = 0; slot < kSlots; ++slot)
+      EXPECT_EQ(copies_of(slot) >= 2, !lost.contains(slot)) << slot;
+  }
+};
+
+TEST_F(WaitingRepair, ForRoomCostsNoRecordAndEndsWithIt) {
+  uint64_t last = 1;
+  for (const uint64_t bytes : {64 * kKiB, kBlockSize}) {
+    while (owner.put(0, 1, ++last, bytes, true)) continue;
+  }
+  for (const uint32_t n : {0, 1}) {
+    spoil_record(n, 0);
+    spoil_record(n, 1 + n);
+  }
+  expect_safe_wait({0});
+  for (const uint32_t n : {0, 1}) {
+    for (const uint64_t name : {2, 3, 4}) owner.drop(n, name);
+  }
+  pool.world.run_for(10s);
+  expect_two_copies_of_all_but({0});
+}
+
+// Without a right summary, each version of a bad block takes a variant.
+TEST_F(WaitingRepair, BesideAsManyVariantsAsABlockMayHaveCostsNoRecord) {
+  for (uint32_t round = 0; round <= kMaxVariantsOfBlock; ++round) {
+    for (const uint32_t n : {0, 1}) spoil_slot(n, round);
+    spoil_slot(round % 2, kSlots - 1);
+    pool.world.run_for(70s);
+  }
+  expect_safe_wait({});
+  expect_second_copies_with_a_third_node({});
+}
+
+TEST_F(WaitingRepair, OfAnOutdatedCopyWithAVariantBesideALostRecordCostsNoOther) {
+  give_both_a_variant();
+  miss_a_refill();
+  pool.start(1);
+  expect_safe_wait({4});
+  expect_second_copies_with_a_third_node({4});
+}
+
+TEST_F(WaitingRepair, OfAnOutdatedCopyWithAVariantBesideADamagedSummaryCostsNoRecord) {
+  give_both_a_variant();
+  miss_a_refill();
+  spoil_slot(0, 0);
+  pool.start(1);
+  expect_safe_wait({4});
+  expect_second_copies_with_a_third_node({4});
 }
 
 // Node 1 is gone. Node 2 has extents of 16 KiB, and node 0 has the only copy, in extents of 4 KiB.

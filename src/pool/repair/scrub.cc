@@ -386,8 +386,12 @@ Task<std::optional<Bytes>> Scrub::mend_block(SegmentKey key, StoredSegment segme
   if (!right || !store_.is_at_rest(key, segment.generation)) co_return std::nullopt;
   store_.rewrite(*store_.find(key), block, *right);
   co_await journal_.durable();
-  // Worn media may take a write, and still not return it.
-  if (co_await store_.salvage(key, range, Cache::bypassed) != *right) co_return std::nullopt;
+  // Worn media may take a write, and still not return it. A splice is on no disk yet, so the right
+  // bytes then go into a variant.
+  if (co_await store_.salvage(key, range, Cache::bypassed) != *right) {
+    theirs.insert(*right);
+    co_return std::nullopt;
+  }
   rare_path<"scrub: a block was mended">();
   co_return right;
 }

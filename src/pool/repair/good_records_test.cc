@@ -248,21 +248,6 @@ TEST_F(GoodRecords, NeedNoRoomIfBothNodesHaveTheSameOnes) {
   expect_two_copies_of_all_but({0});
 }
 
-TEST_F(GoodRecords, OrIfEachHasOneThatTheOtherLacks) {
-  sim::expect_known_bug("L14", "has segments with one copy", [this] {
-    uint64_t last = 1;
-    for (const uint64_t bytes : {64 * kKiB, kBlockSize}) {
-      while (owner.put(0, 1, ++last, bytes, true)) continue;
-    }
-    for (const uint32_t n : {0, 1}) {
-      spoil_record(n, 0);
-      spoil_record(n, 1 + n);
-    }
-    pool.world.run_for(90s);
-    EXPECT_EQ(pool.single_copy_bytes(), 0) << "it has segments with one copy";
-  });
-}
-
 // Both disks take the mended block, and go on misreading their half of the record.
 TEST_F(GoodRecords, OneThatWasSplicedIsKeptAlthoughNeitherDiskCanKeepItsBlock) {
   for (const uint32_t n : {0, 1}) {

@@ -54,7 +54,8 @@ CLI::App& define_pool_rm(CLI::App& pool) {
                   "tierswap pool rm 3 --cluster ./cluster          # after `pool drain 3`\n"
                   "  tierswap pool rm 3 --cluster ./cluster --force");
   return define_rm(command, kPoolRole, &Admin::remove_pool_node,
-                   "It is dead for good: give up its disk, and make its copies again elsewhere");
+                   "It is dead for good: give up its disk, and any page whose other copy is lost "
+                   "or damaged. If it still runs, all other copies are read first");
 }
 
 }  // namespace tierswap

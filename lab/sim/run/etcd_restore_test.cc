@@ -362,7 +362,10 @@ TEST(ForgetfulRegistry, AHostThatHasJustMovedIsNotTakenForTheMachineThatItReplac
   first.lose_power();
 
   script.world.etcd.keys = backup;
-  const auto go_on = [](pb::DiskRecord& record) { record.set_commits(record.commits() + 100); };
+  const auto go_on = [&](pb::DiskRecord& record) {
+    record.set_commits(record.commits() + 100);
+    sign(first.signer, record);
+  };
   ASSERT_TRUE(script.world.run(script.cluster.registry.update_disk(script.host.name(), go_on)));
   script.replace_disk(script.host);
   script.heal_and_read();

@@ -465,6 +465,8 @@ TEST_F(HostilePoolNode, AForgedDiskRecordCostsNoPage) {
   replace_disk(node(1));
   world.run_for(15s);
   host.start();
+  EXPECT_FALSE(host_comes_back());
+  world.etcd.keys.erase("disks/host/0");  // As the runbook says.
   expect_unharmed();
 }
 

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "format/manifest.h"
+#include "registry/signatures.h"
 #include "rpc/peer.h"
 #include "sim/run/simulation.h"
 
@@ -83,6 +84,7 @@ struct Script : Simulation {
     request.set_epoch(std::to_underlying(epoch));
     *request.mutable_put_manifest() =
         seal_manifest(host.options().secret, host.options().owner, {epoch, 1}, {});
+    sign(computer.signer, *request.mutable_put_manifest());
     const auto members = world.run(cluster.registry.pool_members());
     for (const pb::PoolMember& member : *members) {
       Peer peer(computer.process, computer.port, node_name(PoolNodeId{member.id()}),

@@ -57,11 +57,12 @@ bool has_mark(ByteView block, ByteView mark) { return block.substr(kSectorSize).
 
 Result<> compare(const pb::Superblock& found, const pb::Superblock& expected, bool may_grow) {
   if (found.format() < kOldestDiskFormat || found.format() > kDiskFormat) {
-    return fail(Code::invalid,
-                fmt::format("the data is in format {} and this version reads formats {} to {}. "
-                            "Nothing on it has been changed; run the version that wrote it",
-                            found.format(), kOldestDiskFormat, kDiskFormat));
+    return refuse_other_version(
+        fmt::format("the data is in format {} and this version reads formats {} to {}",
+                    found.format(), kOldestDiskFormat, kDiskFormat));
   }
+  if (!pb::Superblock::GetReflection()->GetUnknownFields(found).empty())
+    return refuse_other_version("the superblock has a field that this version does not know");
   if (found.label() != expected.label()) {
     return fail(Code::conflict,
                 fmt::format("the data belongs to {}, not to {}; give this node a folder of its own",
@@ -208,6 +209,12 @@ std::unexpected<Error> refuse_damaged_disk(std::string_view finding) {
                   "every page that is not in the pool, and a pool node every segment that has no "
                   "other copy",
                   finding));
+}
+
+std::unexpected<Error> refuse_other_version(std::string_view finding) {
+  return fail(Code::invalid,
+              fmt::format("{}. Nothing on the NVM has been changed; run the version that wrote it",
+                          finding));
 }
 
 std::unexpected<Error> refuse_unreadable_disk() {

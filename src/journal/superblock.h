@@ -43,5 +43,7 @@ std::vector<Surroundings> start_marks(const pb::Superblock& superblock);
 // Why a node does not start on a disk that has lost more than it can repair, and what to do.
 std::unexpected<Error> refuse_damaged_disk(std::string_view finding);
 std::unexpected<Error> refuse_unreadable_disk();
+// Nor on one that it cannot understand.
+std::unexpected<Error> refuse_other_version(std::string_view finding);
 
 }  // namespace tierswap

@@ -1,6 +1,7 @@
 // How a journal treats a disk that another release has written.
 #include <gmock/gmock.h>
 
+#include "format/frame.h"
 #include "journal/superblock.h"
 #include "journal/test_node.h"
 
@@ -32,9 +33,28 @@ struct UsedDisk : JournalNode {
   void set_format(size_t copy, uint32_t format) {
     pb::Superblock changed = superblock(copy);
     changed.set_format(format);
+    replace(copy, changed);
+  }
+  void replace(size_t copy, const pb::Superblock& changed) {
     sim::Image image = computer.disk.durable();
     image.write(kCopies[copy], superblock_writes(changed, kSectorSize)[copy].data);
     computer.disk.restore(std::move(image));
+  }
+  // In both copies of the log, which has just one commit.
+  void replace_log(const pb::Commit& commit) {
+    const Bytes payload = commit.SerializeAsString();
+    const Bytes frame = encode_frame({.commit = 1, .ends_commit = true, .payload = payload},
+                                     superblock(0).frame_key());
+    const uint64_t start = Extents(kDiskBytes, extent_bytes).offset_of(ExtentId{0});
+    sim::Image image = computer.disk.durable();
+    for (const uint64_t offset : {start, start + extent_bytes / 2}) image.write(offset, frame);
+    computer.disk.restore(std::move(image));
+  }
+  void expect_refusal() {
+    computer.disk.on_write = [](const NvmWrite&) { ADD_FAILURE() << "it wrote"; };
+    const Result<> opened = open();
+    ASSERT_FALSE(opened);
+    EXPECT_THAT(opened.error().message, testing::HasSubstr("run the version that wrote it"));
   }
   std::vector<uint32_t> formats() {
     return {superblock(0).format(), superblock(1).format(), superblock(2).format()};
@@ -85,8 +105,34 @@ TEST(JournalUpgrade, OneCopyInAnUnknownFormatLeavesTheDiskUntouched) {
     for (size_t copy = 0; copy < kCopies.size(); ++copy) {
       UsedDisk node(1, kDiskFormat);
       node.set_format(copy, format);
-      node.computer.disk.on_write = [](const NvmWrite&) { ADD_FAILURE() << "it wrote"; };
-      EXPECT_TRUE(failed_with(node.open(), Code::invalid));
+      node.expect_refusal();
+    }
+  }
+}
+
+TEST(JournalUpgrade, SoDoesASuperblockWithAnUnknownField) {
+  UsedDisk node(1, kDiskFormat);
+  pb::Superblock later = node.superblock(0);
+  pb::Superblock::GetReflection()->MutableUnknownFields(&later)->AddVarint(9999, 1);
+  node.replace(0, later);
+  node.expect_refusal();
+}
+
+TEST(JournalUpgrade, SoDoesACommitWithMoreOrFewerFields) {
+  pb::Commit earlier;
+  earlier.set_incarnation(1);
+  earlier.set_number(1);
+  pb::Commit present = earlier;
+  present.set_stamp(1);
+  pb::Commit later = present;
+  pb::Commit::GetReflection()->MutableUnknownFields(&later)->AddVarint(9999, 1);
+  for (const pb::Commit* commit : {&earlier, &present, &later}) {
+    UsedDisk node(1, kOldestDiskFormat);
+    node.replace_log(*commit);
+    if (commit == &present) {
+      EXPECT_TRUE(node.open());
+    } else {
+      node.expect_refusal();
     }
   }
 }

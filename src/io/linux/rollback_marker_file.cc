@@ -34,8 +34,8 @@ struct Note {
   RollbackMarker::Unlisted unlisted;
 };
 
-// A note outlives an upgrade, and has no version. With another size it would be passed over, as
-// after a reboot, and with another layout misread. Anything new needs an object of its own.
+// A note outlives an upgrade, and has no version. With another size it would be refused,
+// and with another layout misread. Anything new needs an object of its own.
 static_assert(offsetof(CommitCounter, disk_nonce) == 48 && offsetof(Note, named_in) == 120 &&
               offsetof(Note, sent) == 8200 && offsetof(Note, unlisted) == 9248 &&
               sizeof(Note) == 10256);
@@ -73,12 +73,15 @@ std::string name_in(const fs::path& file) {
 }
 
 // Anybody may create a name in shared memory, so only this user's note counts.
-Fd open_note(const std::string& name) {
+Result<Fd> open_note(const std::string& name) {
   Fd note(::shm_open(name.c_str(), O_RDWR, 0));
   struct stat about{};
-  const bool is_own = note && ::fstat(note.get(), &about) == 0 && about.st_uid == ::geteuid() &&
-                      about.st_size == sizeof(Note);
-  return is_own ? std::move(note) : Fd();
+  if (!note || ::fstat(note.get(), &about) != 0 || about.st_uid != ::geteuid()) return Fd();
+  if (about.st_size == sizeof(Note)) return note;
+  return fail(Code::invalid, fmt::format("the rollback marker {}/{} is another version's. Nothing "
+                                         "has been changed; run the version that wrote it, or "
+                                         "delete the marker to start as after a reboot",
+                                         kSharedMemory, name));
 }
 
 std::string file_that_names(const Fd& note) {
@@ -95,7 +98,7 @@ void remove_stale_notes(const std::string& own_file) {
   for (const fs::directory_entry& entry : fs::directory_iterator(kSharedMemory, ignored)) {
     const std::string name = entry.path().filename();
     if (!name.starts_with(kPrefix)) continue;
-    const std::string file = file_that_names(open_note(name));
+    const std::string file = file_that_names(open_note(name).value_or(Fd()));
     if (file.empty()) continue;
     const bool is_old =
         entry.last_write_time(ignored) < fs::file_time_type::clock::now() - kLeastAgeToRemove;
@@ -135,7 +138,9 @@ Result<Fd> create_note(const fs::path& file) {
 }  // namespace
 
 Result<std::unique_ptr<RollbackMarker>> open_rollback_marker(const fs::path& path) {
-  Fd existing = open_note(name_in(path));
+  Result<Fd> found = open_note(name_in(path));
+  if (!found) return fail(found);
+  Fd& existing = *found;
   // A copy of the folder names the original's note. Advancing that would make the original's disk
   // look old, and leaving it would confirm an old one. So both start as after a reboot.
   const bool is_own = existing && file_that_names(existing) == full_path(path);

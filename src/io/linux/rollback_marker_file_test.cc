@@ -35,6 +35,17 @@ TEST_F(RollbackMarkerFileTest, ForgetsAMarkOfAnotherBoot) {
   EXPECT_FALSE(open()->read());
 }
 
+TEST_F(RollbackMarkerFileTest, AMarkWithAnotherLayoutIsRefusedAndKept) {
+  open()->write({7, 1});
+  std::string name;
+  std::ifstream(folder / "run/witness") >> name;
+  const uint64_t bytes = std::filesystem::file_size("/dev/shm/" + name);
+  std::filesystem::resize_file("/dev/shm/" + name, bytes + 8);
+  EXPECT_TRUE(failed_with(open_rollback_marker(folder / "run/witness"), Code::invalid));
+  std::filesystem::resize_file("/dev/shm/" + name, bytes);
+  EXPECT_EQ(open()->read(), (CommitCounter{7, 1}));
+}
+
 TEST_F(RollbackMarkerFileTest, AFolderFromBeforeItWasClearedConfirmsNothing) {
   open()->write({7, 1});
   std::filesystem::rename(folder / "run", folder / "backup");

@@ -24,6 +24,7 @@
 #include "format/segment.h"
 #include "host/index/page_location.h"
 #include "journal/superblock.h"
+#include "registry/test_signed_samples.h"
 
 namespace tierswap {
 namespace {
@@ -38,7 +39,7 @@ using Fingerprints = std::map<std::string, std::string>;
 
 // The versions that the last release has. Their fingerprints, and all earlier ones, are final.
 const std::map<std::string, uint32_t> kLastReleased = {
-    {"disk", 6}, {"protocol", 5}, {"registry", 3}, {"hello", 4}};
+    {"disk", 6}, {"protocol", 5}, {"registry", 3}, {"hello", 4}, {"signed", 1}};
 
 // Names are part of JSON, but not of the binary encoding.
 enum class Encoding : uint8_t { binary, json };
@@ -167,6 +168,9 @@ Fingerprints of_this_build() {
   add(registry, "refusal", sample_refusal());
 
   add(fmt::format("hello {}", attach::Hello::kMagic.back()), "layout", sample_hello());
+
+  // Signatures are stored, and pass between releases, so these have never had a second version.
+  for (const auto& [kind, statement] : signed_samples()) add("signed 1", kind, statement);
   return all;
 }
 

@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "io/operator_key.h"
+#include "io/unusable_evidence.h"
 
 namespace tierswap {
 
@@ -40,6 +41,8 @@ class KeyValue {
 
   // For the records that etcd itself is not trusted with.
   virtual OperatorKey& operator_key() = 0;
+
+  UnusableEvidence unusable_records;  // Whoever reads a record notes it here.
 };
 
 }  // namespace tierswap

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/units.h"
+#include "io/unusable_evidence.h"
 
 namespace tierswap {
 
@@ -22,6 +23,9 @@ class Signer {
   // stays true when that certificate is renewed, expires or is revoked: a host must recover from a
   // catalog that it signed with its former key.
   virtual bool verify(const std::string& name, ByteView statement, ByteView signature) = 0;
+
+  UnusableEvidence
+      unusable_answers;  // Of pool nodes to a starting host; see registry/signatures.h.
 };
 
 }  // namespace tierswap

@@ -1,5 +1,6 @@
 #include "registry/signatures.h"
 
+#include <fmt/core.h>
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
@@ -7,6 +8,7 @@
 #include "format/furthest_counter.h"
 #include "format/plain.h"
 #include "format/segment.h"
+#include "format/unchecked_counters.h"
 #include "registry/names.h"
 #include "registry/registry.h"
 
@@ -108,6 +110,14 @@ bool covers(Signer& signer, OwnerId owner, const pb::HostSignature& signature, B
   return signature.digest() == digest && proves_epoch(signer, owner, signature);
 }
 
+bool note_answer(Signer& signer, PoolNodeId node, std::string_view what, bool is_verified) {
+  const std::string source = fmt::format("{}'s copy of this host's {}", node_name(node), what);
+  const Result<> outcome =
+      is_verified ? Result<>()
+                  : fail(Code::corrupt, source + " lacks a signature that this build can verify");
+  return signer.unusable_answers.note(source, outcome).has_value();
+}
+
 }  // namespace
 
 pb::HostSignature sign_epoch(Signer& signer, Epoch epoch) { return sign_digest(signer, epoch, {}); }
@@ -162,11 +172,30 @@ bool is_signed(Signer& signer, OwnerId owner, const pb::CommitCounter& counter) 
 
 std::optional<CommitCounter> signed_counter_in(Signer& signer, OwnerId owner,
                                                const pb::Progress& progress) {
+  const auto is_own = [&](const auto& statement) { return is_signed(signer, owner, statement); };
+  if (progress.manifest().has_number() && !is_own(progress.manifest())) return {};
+  if (!std::ranges::all_of(progress.unchecked() | std::views::take(kMaxUncheckedCounters), is_own))
+    return {};
   if (!progress.has_counter()) return CommitCounter{};
   if (!is_signed(signer, owner, progress.counter())) return {};
   if (progress.has_last_changed() && !is_signed(signer, owner, progress.last_changed())) return {};
   if (progress.has_other_branch() && !is_signed(signer, owner, progress.other_branch())) return {};
   return furthest_in(progress);
+}
+
+std::optional<CommitCounter> signed_counter_from(Signer& signer, OwnerId owner, PoolNodeId node,
+                                                 const pb::Progress& progress) {
+  const std::optional<CommitCounter> counter = signed_counter_in(signer, owner, progress);
+  note_answer(signer, node, "commit counter or manifest", counter.has_value());
+  return counter;
+}
+
+bool is_signed_answer(Signer& signer, OwnerId owner, PoolNodeId node, const pb::FenceReply& fence) {
+  return note_answer(
+      signer, node, "catalog, floor or manifest",
+      (!fence.has_catalog() || is_signed(signer, owner, fence.catalog())) &&
+          (!fence.floor().has_number() || is_signed(signer, owner, fence.floor())) &&
+          (!fence.manifest().has_number() || is_signed(signer, owner, fence.manifest())));
 }
 
 void sign(Signer& signer, pb::SealedManifest& manifest) {
@@ -212,11 +241,21 @@ void sign(Signer& signer, pb::DiskRecord& record) {
       sign_digest(signer, make_epoch(record.incarnation(), 0), digest_of_record(record));
 }
 
-pb::DiskRecord signed_part_of(Signer& signer, OwnerId owner, const pb::DiskRecord& record) {
-  if (covers(signer, owner, record.signature(), digest_of_record(record))) return record;
-  pb::DiskRecord rest;
-  rest.set_reservation_bytes(record.reservation_bytes());
-  return rest;
+Result<pb::DiskRecord> verified(Signer& signer, OwnerId owner, const pb::DiskRecord& record) {
+  const Bytes digest = digest_of_record(record);
+  const bool says_nothing = !record.has_signature() && digest == digest_of_record({});
+  if ((says_nothing || covers(signer, owner, record.signature(), digest)) &&
+      (!record.has_catalog_floor() || is_signed(signer, owner, record.catalog_floor()))) {
+    return record;
+  }
+  return fail(Code::corrupt,
+              fmt::format("etcd's key disks/{} lacks a signature that this build can verify",
+                          host_name(owner)));
+}
+
+Result<pb::DiskRecord> verified_own(Machine machine, OwnerId owner, const pb::DiskRecord& record) {
+  return machine.etcd.unusable_records.note("own signature",
+                                            verified(machine.signer, owner, record));
 }
 
 Bytes sign_receipt(Signer& signer, const pb::HostSignature& of_put) {

@@ -12,7 +12,7 @@
 #include "format/messages.pb.h"
 #include "format/registry.pb.h"
 #include "format/serial.h"
-#include "io/signer.h"
+#include "io/machine.h"
 
 namespace tierswap {
 
@@ -50,12 +50,21 @@ bool is_signed(Signer& signer, OwnerId owner, const pb::SealedManifest& manifest
 bool is_signed(Signer& signer, OwnerId owner, const pb::Catalog& catalog);
 bool is_signed(Signer& signer, OwnerId owner, const pb::CatalogFloor& floor);
 bool is_signed(Signer& signer, const pb::Request& put);
-// What a pool node reports of a host's disk. Nothing, if the host has not signed it.
+
+// What fails its check is no evidence, and neither is the rest of what its source says: the missing
+// part may be the only trace of a write. The caller treats that source as silent.
+
+// What a pool node reports of a host's disk. Nothing, unless the host has signed all of it.
 std::optional<CommitCounter> signed_counter_in(Signer& signer, OwnerId owner,
                                                const pb::Progress& progress);
-// A record that its host has not signed says as little as an emptied etcd does. Only the
-// reservation, which is not signed, is kept of it.
-pb::DiskRecord signed_part_of(Signer& signer, OwnerId owner, const pb::DiskRecord& record);
+// For a starting host. These also note the outcome in `signer.unusable_answers`.
+std::optional<CommitCounter> signed_counter_from(Signer& signer, OwnerId owner, PoolNodeId node,
+                                                 const pb::Progress& progress);
+bool is_signed_answer(Signer& signer, OwnerId owner, PoolNodeId node, const pb::FenceReply& fence);
+// Fails unless the host has signed the record, or it has none of the fields that get signed.
+Result<pb::DiskRecord> verified(Signer& signer, OwnerId owner, const pb::DiskRecord& record);
+// For a host's own record. It also notes the outcome in `etcd.unusable_records`.
+Result<pb::DiskRecord> verified_own(Machine machine, OwnerId owner, const pb::DiskRecord& record);
 
 // Pool nodes sign too. The second node of a put signs a receipt, since only the first answers the
 // host. And each signs its member record, so that no other can invent a member.

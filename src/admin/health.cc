@@ -84,6 +84,9 @@ constexpr ProblemKind kPeerUnheard{
     "PEER_UNHEARD",
     "Repair the network between those pool nodes. Until then, a host that loses its disk cannot "
     "count on this one."};
+constexpr ProblemKind kNotUnderstood{"NOT_UNDERSTOOD",
+                                     "The node acts as if that source were down. Run the release "
+                                     "that wrote it, or see the runbook."};
 constexpr ProblemKind kPoolUnused{"POOL_UNUSED",
                                   "Once the pool has two nodes, remove `has_pool = false` from the "
                                   "host's config, and restart it."};
@@ -300,6 +303,7 @@ class ProblemFinder {
   }
 
   void examine(const ClusterView& view, const pb::PoolNodeStatus& node) {
+    for (const std::string& why : node.unusable_evidence()) report(kNotUnderstood, why);
     if (node.caught_up()) {
       examine_links(view, node);
     } else {
@@ -332,6 +336,7 @@ class ProblemFinder {
   }
 
   void examine(const pb::ShardStatus& shard) {
+    for (const std::string& why : shard.unusable_evidence()) report(kNotUnderstood, why);
     if (!shard.serving()) return report_waiting(shard);
     if (shard.awaits_lease()) report_waiting(shard);
     // Compare ids, not counts, since a host may hear of a drain before or after this view does.

@@ -102,9 +102,10 @@ void DiskCheck::add_start_to(pb::DiskRecord& record) const {
   starts.erase(0, starts.size() - std::min(starts.size(), kMaxStartsBytes));
 }
 
-pb::DiskRecord DiskCheck::believed_part_of(const pb::DiskRecord& stored) const {
+Task<Result<pb::DiskRecord>> DiskCheck::read_record() {
+  const Result<pb::DiskRecord> stored = co_await registry_.disk(name_);
   const std::optional<uint32_t> host = host_named(name_);
-  return host ? signed_part_of(machine_.signer, OwnerId{*host}, stored) : stored;
+  co_return stored&& host ? verified_own(machine_, OwnerId{*host}, *stored) : stored;
 }
 
 Task<Result<>> DiskCheck::swap_record(pb::DiskRecord stored, pb::DiskRecord desired) {
@@ -115,9 +116,9 @@ Task<Result<>> DiskCheck::swap_record(pb::DiskRecord stored, pb::DiskRecord desi
 Task<Result<>> DiskCheck::consult_registry() {
   if (journal_.has_own_marker()) co_return {};
   for (Retry retry(machine_.loop, tuning::kDiskCheckRetry);; co_await retry.wait()) {
-    const auto record = co_await registry_.disk(name_);
+    const auto record = co_await read_record();
     if (!record) continue;
-    add_evidence(counter_in(believed_part_of(*record)));
+    add_evidence(counter_in(*record));
     co_return journal_.note_synced(evidence_);
   }
 }
@@ -157,9 +158,9 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
     const auto era = co_await registry_.era();
     if (!era) continue;
     if (era->restore() != desired.issued_in()) above = std::max(above, desired.issued());
-    const auto stored = co_await registry_.disk(name_);
+    const auto stored = co_await read_record();
     if (!stored) continue;
-    const pb::DiskRecord record = believed_part_of(*stored);
+    const pb::DiskRecord& record = *stored;
     const CommitCounter furthest = furthest_of(furthest_of(disk, last_acknowledged),
                                                furthest_of(counter_in(record), evidence_));
     const bool lost_data = disk < furthest.last_change() && furthest != blank_disk_entry;
@@ -271,10 +272,10 @@ Task<> DiskCheck::publish_loop() {
 Task<bool> DiskCheck::publish_counter(std::optional<pb::RollCall> note, int retries) {
   const CommitCounter seen = published_;
   const BootTime asked_at = machine_.loop.boot_time();
-  const auto stored = co_await registry_.disk(name_);
+  const auto stored = co_await read_record();
   is_unbroken_ &= stored && counter_in(*stored) >= seen;
   if (!stored) co_return false;
-  const pb::DiskRecord record = believed_part_of(*stored);
+  const pb::DiskRecord& record = *stored;
   const CommitCounter disk = own_counter();
   const bool is_issued_twice =
       record.issued() == incarnation_ && issued_in_ && *issued_in_ != record.issued_in();

@@ -9,7 +9,7 @@
 // A host that recovers makes every other copy of its disk old, and only that copy has its local
 // pages. So a host's counters name their machine, and a machine that was replaced does not recover.
 // The registry may forget which machines those are, so the host's disk and the pool know them too.
-// A host signs its record, and takes one that it has not signed for absent.
+// A host signs its record, and neither believes nor replaces one that it cannot verify.
 //
 // Each publication is followed by a read of the era (era.h). It records the counter, and renews
 // a lease, only if the node owes no roll call then.
@@ -121,7 +121,7 @@ class DiskCheck {
   bool was_replaced() const;
   void add_machines_of(const pb::DiskRecord& record);
   void add_start_to(pb::DiskRecord& record) const;
-  pb::DiskRecord believed_part_of(const pb::DiskRecord& stored) const;
+  Task<Result<pb::DiskRecord>> read_record();
   Task<Result<>> swap_record(pb::DiskRecord stored, pb::DiskRecord desired);
   Task<DiskVerdict> take_incarnation(uint32_t above);
   void leave_for_pool(pb::DiskRecord& record);

@@ -30,9 +30,10 @@ template <class Record>
 Task<Result<std::map<std::string, Record>>> records_under(KeyValue& etcd, std::string prefix) {
   const auto listed = co_await etcd.list(prefix);
   if (!listed) co_return fail(listed);
+  etcd.unusable_records.forget_all_under(prefix);
   std::map<std::string, Record> records;
   for (const auto& [key, json] : *listed) {
-    auto record = from_json<Record>(key, json);
+    auto record = etcd.unusable_records.note(key, from_json<Record>(key, json));
     if (!record) co_return fail(record);
     records.emplace(key.substr(prefix.size()), std::move(*record));
   }
@@ -138,7 +139,7 @@ template <class Record>
 Task<Result<Record>> read_record(KeyValue& etcd, std::string key) {
   const Result<Value> found = co_await etcd.get(key);
   if (!found) co_return fail(found);
-  co_return from_json<Record>(key, found->value_or("{}"));
+  co_return etcd.unusable_records.note(key, from_json<Record>(key, found->value_or("{}")));
 }
 
 template <class Record>
@@ -440,7 +441,9 @@ Task<Result<std::vector<pb::VmSpec>>> Registry::vms_of(OwnerId owner) {
 Task<Result<pb::VmSpec>> Registry::find_vm(std::string name) {
   const Result<Value> found = co_await etcd_.get(vm_key(name));
   if (!found) co_return fail(found);
-  if (const Value& json = *found) co_return from_json<pb::VmSpec>(vm_key(name), *json);
+  auto vm = etcd_.unusable_records.note(vm_key(name),
+                                        from_json<pb::VmSpec>(vm_key(name), found->value_or("{}")));
+  if (*found) co_return vm;
   co_return fail(Code::not_found,
                  fmt::format("there is no VM named {}; `tierswap vm ls` lists them", name));
 }
@@ -502,7 +505,8 @@ Task<Result<pb::SweepRecord>> Registry::last_sweep(OwnerId owner) {
       const auto found = listed->find(sweep_key(owner, number, parts));
       if (found == listed->end()) break;
       const auto part = from_json<pb::SweepRecord>(found->first, found->second);
-      if (!part || !part->has_last_admission()) break;
+      if (!etcd_.unusable_records.note(found->first, part)) co_return fail(part);
+      if (!part->has_last_admission()) break;
       if (number == 0 || decode(part->last_admission()) < decode(sweep.last_admission()))
         *sweep.mutable_last_admission() = part->last_admission();
       sweep.mutable_vms()->MergeFrom(part->vms());

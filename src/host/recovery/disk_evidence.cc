@@ -123,8 +123,8 @@ Task<> DiskEvidence::registry_loop() {
   Registry registry(machine_.etcd);
   for (Retry retry(machine_.loop, tuning::kRecoveryRetry);; co_await retry.wait()) {
     const auto record = co_await registry.disk(host_name(owner_));
-    if (!record) continue;
-    const pb::DiskRecord own = signed_part_of(machine_.signer, owner_, *record);
+    if (!record || !verified_own(machine_, owner_, *record)) continue;
+    const pb::DiskRecord& own = *record;
     furthest_ = furthest_of(furthest_, counter_in(own));
     note_changes({counter_in(own), decode(own.other_branch())});
     // A start that takes an incarnation records what the pool has, too.
@@ -166,7 +166,7 @@ Task<> DiskEvidence::ask(PoolNodeId id, Node& node) {
     // No other node's answer waits for this one.
     const pb::Reply reply =
         co_await node.peer.call_patiently(request, tuning::kMaxRecoveryCallTimeout);
-    const auto counter = signed_counter_in(machine_.signer, owner_, reply.progress());
+    const auto counter = signed_counter_from(machine_.signer, owner_, id, reply.progress());
     if (!counter) continue;
     furthest_ = furthest_of(furthest_, *counter);
     if (const pb::Progress& held = reply.progress(); held.has_counter())
@@ -174,7 +174,6 @@ Task<> DiskEvidence::ask(PoolNodeId id, Node& node) {
           {decode(held.counter()), decode(held.last_changed()), decode(held.other_branch())});
     for (const auto& kept :
          reply.progress().unchecked() | std::views::take(kMaxUncheckedCounters)) {
-      if (!is_signed(machine_.signer, owner_, kept)) continue;
       note_changes({decode(kept)});
       note_label(kept);
     }
@@ -188,8 +187,7 @@ Task<> DiskEvidence::ask(PoolNodeId id, Node& node) {
           is_signed(machine_.signer, member))
         note_member(member);
     }
-    if (is_signed(machine_.signer, owner_, reply.progress().manifest()))
-      manifests_[id] = reply.progress().manifest();
+    if (reply.progress().manifest().has_number()) manifests_[id] = reply.progress().manifest();
     node.is_caught_up = reply.has_progress() && !reply.progress().catching_up();
     if (reply.has_progress() && !reply.progress().may_lack_counters()) {
       node.has_answered = true;

@@ -369,7 +369,8 @@ Task<std::optional<std::vector<NodeEvidence>>> Recovery::poll_nodes() {
   if (!co_await links_.refresh()) co_return std::nullopt;
   const auto before = co_await registry_.pool_disks();
   const auto own_record = co_await registry_.disk(host_name(links_.owner()));
-  if (!before || !own_record) co_return std::nullopt;
+  if (!before || !own_record || !verified(links_.signer(), links_.owner(), *own_record))
+    co_return std::nullopt;
   const std::vector<Link> asked = links_.all();
   pb::Request request;
   request.mutable_fence();
@@ -392,10 +393,9 @@ Task<std::optional<std::vector<NodeEvidence>>> Recovery::poll_nodes() {
   // A registry that has gone back in time may lack members that this host or other members
   // remember.
   std::map<uint32_t, NodeEvidence> by_id;
-  const pb::DiskRecord own = signed_part_of(links_.signer(), links_.owner(), *own_record);
-  roll_call_ = own.roll_call();
+  roll_call_ = own_record->roll_call();
   floor_ = std::max(floor_, decode(roll_call_.catalog()));
-  for (const uint32_t known : own.pool_members()) by_id.try_emplace(known);
+  for (const uint32_t known : own_record->pool_members()) by_id.try_emplace(known);
   for (size_t i = 0; i < asked.size(); ++i) {
     NodeEvidence& node = by_id[asked[i]->member.id()];
     if (!is_credible(asked[i]->id(), replies[i])) continue;
@@ -417,11 +417,10 @@ Task<std::optional<std::vector<NodeEvidence>>> Recovery::poll_nodes() {
   co_return nodes;
 }
 
-// A node that shows a catalog which this host has not signed counts as silent.
+// A node that shows anything which this host has not signed counts as silent.
 bool Recovery::is_credible(PoolNodeId node, const pb::Reply& reply) const {
-  const pb::FenceReply& fence = reply.fence();
   return reply.has_fence() && !forgers_.contains(node) &&
-         (!fence.has_catalog() || is_signed(links_.signer(), links_.owner(), fence.catalog()));
+         is_signed_answer(links_.signer(), links_.owner(), node, reply.fence());
 }
 
 // A fence's answer has only the first part. A number stands for one catalog, so the parts that are

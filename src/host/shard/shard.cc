@@ -792,8 +792,15 @@ uint64_t Shard::dram_tier_bytes() const { return parts_->dram.used_bytes(); }
 
 pb::ShardStatus Shard::status() const {
   Parts& parts = *parts_;
-  if (!parts.admission) return parts.wait.status();
-  pb::ShardStatus status = parts.reporter.status(*parts.links, *parts.admission);
+  pb::ShardStatus status =
+      parts.admission ? parts.reporter.status(*parts.links, *parts.admission) : parts.wait.status();
+  for (const auto& why : parts.machine.etcd.unusable_records.reasons())
+    status.add_unusable_evidence(why);
+  if (!parts.admission) {
+    for (const auto& why : parts.machine.signer.unusable_answers.reasons())
+      status.add_unusable_evidence(why);
+    return status;
+  }
   *status.mutable_memory() = parts.budget.status(parts.options.stall_target);
   status.set_lacks_third_record(parts.pool->catalog.lacks_third_record());
   status.set_roll_call_waits_for(parts.roll_call->waiting_for());

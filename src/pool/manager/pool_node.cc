@@ -414,6 +414,8 @@ pb::HostUsage PoolNode::usage_of(uint32_t host) const {
 
 pb::PoolNodeStatus PoolNode::status() const {
   pb::PoolNodeStatus status;
+  for (const auto& why : parts_->machine.etcd.unusable_records.reasons())
+    status.add_unusable_evidence(why);
   if (!parts_->manager) {
     status.set_waiting_for(parts_->has_read_disk ? "etcd, to check its disk"
                                                  : "its disk to be read");

@@ -25,7 +25,8 @@ Task<Result<>> CatchUp::begin() {
     // may never
     // have been used, and fencing the one before it would stop a healthy host.
     if (const auto owner = host_named(name).transform([](auto id) { return OwnerId{id}; })) {
-      const pb::DiskRecord own = signed_part_of(peers_.signer(), *owner, record);
+      // One host's bad record must not hold up the whole pool. The peers have its fence too.
+      const auto own = verified(peers_.signer(), *owner, record).value_or(pb::DiskRecord());
       fences_.raise(*owner, make_epoch(own.incarnation(), 0), own.signature());
       grants_.presume_reservation(*owner, divide_up(2 * record.reservation_bytes(), sharers));
     } else if (name == node_name(membership_.self())) {

@@ -101,7 +101,7 @@ class Cluster:
         return Path(self.nodes[name]["argv"][-1])
 
     def node(self, name):
-        return Node(self.nodes[name])
+        return Node({"name": name, "pid": None} | self.nodes[name])  # One that a test adds has never run.
 
     def signal(self, name, number):
         if not self.node(name).signal(number):

@@ -4,6 +4,9 @@
  * one slot. The host's daemon may be succeeded, by one that recovers from the pool or by one that
  * starts on an earlier copy of the disk. The earlier daemon is never stopped. Any request may reach
  * only some of its nodes, and a refill may arrive after it has been given up.
+ *
+ * With -DMEMORY_GUEST the pages belong to a guest that notes their versions, and an overwrite waits
+ * for no catalog. A daemon may then have an old version, which the guest must refuse.
  */
 
 /* The bounds of an instance. Each counts over all daemons. */
@@ -34,10 +37,17 @@
 #define START_HEARS_ALL_BUT_ONE 11
 #define CATALOG_BEFORE_SERVING 12
 #define REFILL_RAISES_GENERATION 13
+#define GUEST_CHECKS_VERSION 14
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
 #define OBEYS(rule, condition) (WITHOUT == rule || (condition))
+
+#ifdef MEMORY_GUEST
+#define NOTES_VERSIONS true
+#else
+#define NOTES_VERSIONS false
+#endif
 
 /* A page is in slot 0, in slot 1, or one of these. */
 #define LOCAL 2
@@ -72,7 +82,7 @@ byte writes, refills, catalogs;
 bool has_repaired;
 
 /* What the promises are judged by. No daemon reads these. */
-byte acknowledged[2];
+byte acknowledged[2];    /* A memory guest has this in its notes. */
 bool is_settled[2];      /* The page must outlast the host's disk. */
 bool was_written_by_newest[2];
 bool is_on_disk_copy;    /* Until that daemon serves, the contents of either disk would be right. */
@@ -86,6 +96,8 @@ bool reaches_both, is_changed;
 #define ADMITS(at, epoch) OBEYS(NODES_REFUSE_EARLIER_EPOCHS, epoch >= node[at].fence)
 #define HAS_RECORD(at) (node[at].copy[daemon[newest].disk.place[p]].page == p && \
                         node[at].copy[daemon[newest].disk.place[p]].version == acknowledged[p])
+#define IS_CURRENT(at) (daemon[newest].disk.version[at] == acknowledged[at])
+#define IS_ACCEPTED(at) (!NOTES_VERSIONS || OBEYS(GUEST_CHECKS_VERSION, IS_CURRENT(at)))
 
 inline choose_bit(x) { if :: x = 0 :: x = 1 fi }
 inline choose_node(x) { if :: x = 0 :: x = 1 :: x = 2 fi }
@@ -119,14 +131,14 @@ inline overwrite() {
   :: d != newest && !was_written_by_newest[p] -> acknowledged[p] = writes
   :: else
   fi;
-  is_settled[p] = is_settled[p] && d != newest;
+  is_settled[p] = is_settled[p] && d != newest && !NOTES_VERSIONS;
   commit()
 }
 
 inline swap_out() {
   choose_daemon(); choose_bit(p);
   if
-  :: ME.serves && (ME.disk.place[p] >= LOCAL ||
+  :: ME.serves && (NOTES_VERSIONS || ME.disk.place[p] >= LOCAL ||
                    OBEYS(CATALOG_BEFORE_CHANGE, ME.is_unlisted[ME.disk.place[p]])) -> overwrite()
   :: else
   fi
@@ -166,7 +178,7 @@ inline publish() {
       if
       :: ME.disk.place[i] < LOCAL && ME.disk.place[i] == s -> is_settled[i] = false
       :: ME.disk.place[i] < LOCAL && ME.disk.place[i] != s && reaches_both && d == newest ->
-         is_settled[i] = true
+         is_settled[i] = IS_ACCEPTED(i)
       :: else
       fi
     }
@@ -294,7 +306,7 @@ inline recover() {
     :: else
     fi
   }
-  for (p : 0 .. 1) { assert(!is_settled[p] || ME.disk.place[p] != LOST) }
+  for (p : 0 .. 1) { assert(!is_settled[p] || (ME.disk.place[p] != LOST && IS_ACCEPTED(p))) }
 }
 
 /* No node knows better, so the copy counts as the current disk. All of its records must be there. */
@@ -305,15 +317,17 @@ inline start_on_disk_copy() {
   take_over();
   is_on_disk_copy = true;
   for (p : 0 .. 1) {
-    acknowledged[p] = ME.disk.version[p]; is_settled[p] = false; was_written_by_newest[p] = true
+    if :: !NOTES_VERSIONS -> acknowledged[p] = ME.disk.version[p] :: else fi;
+    is_settled[p] = false; was_written_by_newest[p] = true
   }
 }
 
 inline check_promises() {
   for (p : 0 .. 1) {
+    assert(newest > 0 || IS_ACCEPTED(p));  /* Only a new daemon may cost the guest a page. */
     if
-    :: daemon[newest].serves && daemon[newest].disk.place[p] != LOST ->
-       assert(daemon[newest].disk.version[p] == acknowledged[p]);
+    :: daemon[newest].serves && daemon[newest].disk.place[p] != LOST && IS_ACCEPTED(p) ->
+       assert(IS_CURRENT(p));
        if
        :: daemon[newest].disk.place[p] != LOCAL ->
           assert(HAS_RECORD(0) + HAS_RECORD(1) + HAS_RECORD(2) >= 2)

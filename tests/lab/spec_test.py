@@ -7,8 +7,8 @@ import unittest
 from tests.harness.processes import ROOT, run
 
 SPEC = ROOT / "lab" / "spec"
-# The one rule that matters only to a second successor.
-BOUNDS = {"CATALOG_BEFORE_SERVING": ["-DDAEMONS=3", "-DCATALOGS=1", "-DREFILLS=1"]}
+# One rule matters only to a second successor, and one only to a memory guest.
+BOUNDS = {"CATALOG_BEFORE_SERVING": ["-DDAEMONS=3", "-DCATALOGS=1", "-DREFILLS=1"], "GUEST_CHECKS_VERSION": ["-DMEMORY_GUEST"]}
 
 
 def rules_of(model):
@@ -25,8 +25,8 @@ def search(model, *options):
 
 
 class Models(unittest.TestCase):
-    def expect_no_fault(self, model):
-        report = search(model)
+    def expect_no_fault(self, model, *options):
+        report = search(model, *options)
         self.assertIn("errors: 0", report)
         self.assertNotRegex(report, "too small|not completed")
 
@@ -35,6 +35,9 @@ class Models(unittest.TestCase):
 
     def test_pool_reuse_serves_no_stale_page_and_loses_no_settled_one(self):
         self.expect_no_fault("pool_reuse.pml")
+
+    def test_a_guest_that_notes_its_versions_needs_no_catalog_before_an_overwrite(self) -> None:
+        self.expect_no_fault("pool_reuse.pml", "-DMEMORY_GUEST")
 
     def test_a_catalog_that_comes_in_parts_is_the_one_that_was_made(self):
         self.expect_no_fault("catalog_parts.pml")
@@ -47,6 +50,9 @@ class Rules(unittest.TestCase):
             for rule in rules_of(model):
                 with self.subTest(rule):
                     self.assertIn("pan:1: assertion violated", search(model, f"-DWITHOUT={rule}", *BOUNDS.get(rule, [])))
+
+    def test_reuse_needs_a_catalog_although_the_guest_notes_its_versions(self) -> None:
+        self.assertIn("pan:1: assertion violated", search("pool_reuse.pml", "-DMEMORY_GUEST", "-DWITHOUT=CATALOG_BEFORE_REUSE"))
 
 
 if __name__ == "__main__":

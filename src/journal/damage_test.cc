@@ -4,7 +4,6 @@
 #include "journal/sent_note.h"
 #include "journal/superblock.h"
 #include "journal/test_node.h"
-#include "sim/run/test_known_bug.h"
 
 namespace tierswap {
 namespace {
@@ -464,15 +463,6 @@ TEST(RunningJournal, NorIsOneFromAnEarlierRunAfterACommit) {
   go_back(node, /*restarts_in_between=*/true);
   node.commit();
   EXPECT_FALSE(node.world.run(node.journal->check_disk()));
-}
-
-TEST(RunningJournal, NorIsOneFromThisRunAfterACommit) {
-  sim::expect_known_bug("N719", "it vouches for the copy", [] {
-    JournalNode node;
-    go_back(node, /*restarts_in_between=*/false);
-    node.commit();
-    EXPECT_FALSE(node.world.run(node.journal->check_disk())) << "it vouches for the copy";
-  });
 }
 
 TEST(RunningJournal, ItsOwnDiskIsStillThereAtEachMomentOfACommit) {

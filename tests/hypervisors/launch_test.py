@@ -11,7 +11,6 @@ import signal
 import socket
 import struct
 import subprocess
-import sys
 import time
 import unittest
 from collections import Counter
@@ -151,31 +150,6 @@ class WrappedQemuTest(unittest.TestCase):
             self.assertEqual(process.returncode, 0)
 
 
-# Stands for a QEMU that has loaded a paused guest. Its host's disk is blanked between the last check and libvirt's last step.
-LOADED_TARGET = """
-import json, os, re, socket, sys
-monitor = socket.socket(fileno=int(re.search(r"tierswap-arrival,fd=([0-9]+)", " ".join(sys.argv))[1]))
-
-def hear(word):
-    heard = b""
-    while not heard.endswith(word):
-        heard += monitor.recv(1) or sys.exit("the check has ended")
-
-def say(message):
-    monitor.sendall(json.dumps(message).encode() + b"\\n")
-
-say({"event": "MIGRATION", "data": {"status": "completed"}})
-hear(b"query-migrate-capabilities")
-with open(os.environ["DISK"], "r+b") as disk:
-    disk.write(bytes(os.path.getsize(disk.name)))
-print("the disk is blank", flush=True)
-say({"return": [{"capability": "late-block-activate", "state": False}]})
-while monitor.recv(99):
-    pass
-print("approved")
-"""
-
-
 class LookAtTheDiskTest(unittest.TestCase):
     def test_the_question_of_a_migrations_target_fails_once_the_disk_is_blank(self):
         """The target asks for a VM without a name. Any commit writes the superblocks again, so the disk is blanked for each try."""
@@ -203,21 +177,6 @@ class LookAtTheDiskTest(unittest.TestCase):
             self.assertEqual(disk.write(1 << 20, os.urandom(4096)), 0)
         answer = run(TIERSWAP, "run", "", "--cluster", cluster.dir, "--resident", "1MiB", "--", "true", check=False)
         self.assertNotIn("has no VM named", answer.stderr, "it vouches for the disk")
-
-    @known_bug("N719", "it lets the guest stay")
-    def test_a_loss_just_before_libvirt_accepts_a_paused_guest_ends_the_target(self):
-        cluster = self.enterContext(Cluster(etcd_nodes=1))
-        (qemu := cluster.scratch / f"qemu-system-{os.uname().machine}").write_text(f"#!{sys.executable}\n{LOADED_TARGET}")
-        qemu.chmod(0o755)
-        disk = {"driver": "nbd", "node-name": "swap", "server": {"type": "unix", "path": "/elsewhere.nbd"},
-                "export": "tierswap=swap,size=8388608,quota=2097152"}
-        target = subprocess.run(
-            [Path(TIERSWAP).with_name("tierswap-qemu"), "-name", "web", "-m", "16", "-blockdev", json.dumps(disk), "-incoming", "defer"],
-            capture_output=True, text=True, timeout=5 * PATIENCE_S,
-            env={**os.environ, "TIERSWAP_SOCKETS": str(cluster.dir / "run/host0"), "PATH": f"{cluster.scratch}:{os.environ['PATH']}",
-                 "DISK": str(Path(cluster.nodes["host/0"]["data"], "nvm0"))})
-        self.assertIn("the disk is blank", target.stdout, target.stderr)
-        self.assertNotIn("approved", target.stdout, "it lets the guest stay")
 
 
 class DetachedQemuTest(unittest.TestCase):

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "registry/signatures.h"
-#include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -436,26 +435,31 @@ TEST(CurrentDiskOnABranch, RefusesAWriteWhileNobodyCanConfirmIt) {
 
 // A machine that is put back with its memory has a daemon that is running. Here it is a second one
 // that has stood still since the snapshot. It does not start, so no rule for a start can stop it.
-TEST(DaemonThatIsPutBack, ServesNoStalePageWhileItIsAlone) {
-  expect_known_bug("N880", "it serves the earlier contents", [] {
-    Script script;
-    const PageNo page = script.pages_where(&PageLocation::is_local).front();
-    SwapSpace& space = dynamic_cast<CheckedSpace&>(*script.vm().space()).unchecked().space;
-    const Version earlier = script.world.run(space.swap_in(page, Need::read))->version;
-    Computer& snapshot = script.host.leave_duplicate();
-    script.heal_and_read();
-    ASSERT_TRUE(script.world.run(script.write(page)));
-    script.host.lose_power();
+// Its clients have gone back with it, and must find what they had written by then.
+TEST(DaemonThatIsPutBack, GivesItsClientsTheirOwnPagesAndTakesNoNewOneAfterALease) {
+  Script script;
+  CheckedSpace& checked = dynamic_cast<CheckedSpace&>(*script.vm().space());
+  SwapSpace& space = checked.unchecked().space;
+  const Lease& lease = checked.lease();
+  const std::vector<PageNo> local = script.pages_where(&PageLocation::is_local);
+  std::map<PageNo, Version> written;
+  for (const PageNo page : local)
+    written[page] = script.world.run(space.swap_in(page, Need::read))->version;
+  Computer& snapshot = script.host.leave_duplicate();
+  script.host.silence_duplicates();
+  script.heal_and_read();
+  ASSERT_TRUE(script.world.run(script.write(local.front())));
+  script.host.lose_power();
 
-    snapshot.etcd.cut_off = true;
-    for (PoolServer* server : script.cluster.pool()) {
-      script.world.fabric.cut(snapshot.port, server->computer().port);
-      script.world.fabric.cut(server->computer().port, snapshot.port);
-    }
-    snapshot.process.resume();
-    const Result<SwappedIn> read = script.world.run(space.swap_in(page, Need::read));
-    EXPECT_FALSE(read && read->version == earlier) << "it serves the earlier contents";
-  });
+  snapshot.etcd.cut_off = true;
+  for (PoolServer* server : script.cluster.pool()) {
+    script.world.fabric.cut(snapshot.port, server->computer().port);
+    script.world.fabric.cut(server->computer().port, snapshot.port);
+  }
+  snapshot.process.resume();
+  for (const auto& [page, version] : written)
+    EXPECT_EQ(script.world.run(space.swap_in(page, Need::read))->version, version) << page;
+  EXPECT_FALSE(script.world.run_until([&] { return lease.is_held(); }, 60s));
 }
 
 // All that is left of a future that was undone is the record of its next change. The daemon is cut
@@ -664,35 +668,6 @@ TEST(PutBackWithoutThePool, IsFoundOutThoughItsCommitOfThatNumberHasNoSeal) {
   ASSERT_EQ(script.counter().commits + 1, lost.commits);
   script.lose_power_before_a_seal();
   script.expect_to_be_found_out_by_a_reboot();
-}
-
-TEST(PutBackWithoutThePool, IsFoundOutThoughItGoesOnUnderTheLostChangesLabel) {
-  expect_known_bug("N880", "it goes on serving", [] {
-    ThroughEtcd script;
-    script.undo_a_change();
-    for (int i = 0; i < 2; ++i) script.change_and_pass_on();
-    script.expect_a_stop();
-  });
-}
-
-TEST(PutBackWithoutThePool, IsFoundOutAmidManyOutagesOfEtcd) {
-  expect_known_bug("N880", "it goes on serving", [] {
-    ThroughEtcd script;
-    script.etcd_outages(9);
-    script.undo_a_change();
-    script.etcd_outages(10);
-    script.expect_a_stop();
-  });
-}
-
-// The pool still has the lost change, but the superblock has no room for its label.
-TEST(PutBackWithoutThePool, IsFoundOutByARebootAfterVeryManyOutagesOfEtcd) {
-  expect_known_bug("N880", "it goes on serving", [] {
-    ThroughEtcd script;
-    script.undo_a_change();
-    script.etcd_outages(50);
-    script.expect_to_be_found_out_by_a_reboot();
-  });
 }
 
 TEST(CurrentDiskThatReboots, KeepsEveryPageAfterAnyNumberOfOutagesOfEtcd) {

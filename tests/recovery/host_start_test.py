@@ -212,7 +212,7 @@ class ReplacedMachineTest(HostStart):
         self.cluster.wait_healthy()
 
     def assert_refuses(self, config, has_rebooted=True):
-        """Without a reboot it starts if nobody answers within 0.3 s, and then stops: see N724. MachineWithItsMarker has both cases."""
+        """Without a reboot it starts if nobody answers within 0.3 s, though with no lease, and then stops. MachineWithItsMarker has both cases."""
 
         def start():
             return tierswap("host", "--config", config, check=False, timeout=RECOVERY_S)

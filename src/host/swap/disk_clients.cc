@@ -15,7 +15,7 @@
 namespace tierswap {
 namespace {
 
-// The last word of each line of the file.
+// The fourth word of each line of the file. In a guest's line its size may follow.
 constexpr char kClient = 'c';
 constexpr char kHypervisor = 'h';
 constexpr char kGuest = 'g';
@@ -23,6 +23,13 @@ constexpr char kGuest = 'g';
 // No line lies in two pages, so a write that is cut short leaves only whole lines.
 std::string line_for(const ClientProcess& process, char kind) {
   return fmt::format("{:20} {:20} {:19} {}\n", process.id, process.started, process.user, kind);
+}
+
+// Twice as long as the others. It comes first or second, so it lies in one page too.
+std::string line_for_guest(const ClientProcess& process, uint32_t pages) {
+  std::string line = line_for(process, kGuest);
+  line.back() = ' ';
+  return line + fmt::format("{:63}\n", pages);
 }
 
 // It can neither ask for more nor be sent more, although its session may not have noticed yet.
@@ -62,7 +69,10 @@ Result<> DiskClients::load(const std::filesystem::path& file) {
     if (!(words >> process.id)) continue;
     words >> process.started >> process.user >> kind;
     if (kind == kHypervisor) hypervisor_ = process;
-    if (kind == kGuest) guest_ = process;
+    if (kind == kGuest) {
+      guest_ = process;
+      words >> guest_pages_;
+    }
     if (kind == kClient && process.may_be_alive()) expected_.push_back(process);
   }
   if (hypervisor_) last_user_ = hypervisor_->user;
@@ -158,11 +168,15 @@ Result<> DiskClients::check_guest(const ClientProcess& process) const {
   return fail(Code::conflict, "the VM has a guest already");
 }
 
-Result<> DiskClients::set_guest(const ClientProcess& process) {
-  const std::optional<ClientProcess> earlier = std::exchange(guest_, process);
+Result<> DiskClients::set_guest(const ClientProcess& process, uint32_t pages) {
+  const std::pair earlier(std::exchange(guest_, process), std::exchange(guest_pages_, pages));
   const Result<> saved = save();
-  if (!saved) guest_ = earlier;
+  if (!saved) std::tie(guest_, guest_pages_) = earlier;
   return saved;
+}
+
+uint32_t DiskClients::pages_admitted(const ClientProcess& process) const {
+  return guest_ && guest_->is_same(process) ? guest_pages_ : 0;
 }
 
 std::optional<std::string> DiskClients::describe_one() const {
@@ -180,7 +194,7 @@ Result<> DiskClients::save() {
   if (!file_) return {};
   std::string text;
   if (hypervisor_) text += line_for(*hypervisor_, kHypervisor);
-  if (guest_) text += line_for(*guest_, kGuest);
+  if (guest_) text += line_for_guest(*guest_, guest_pages_);
   std::set<std::string> clients;
   for (const ClientProcess& process : expected_) clients.insert(line_for(process, kClient));
   for (const Connection* each : connected_) clients.insert(line_for(each->process, kClient));

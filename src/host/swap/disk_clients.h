@@ -55,7 +55,9 @@ class DiskClients {
 
   // The same for a memory guest.
   Result<> check_guest(const ClientProcess& process) const;
-  Result<> set_guest(const ClientProcess& process);
+  Result<> set_guest(const ClientProcess& process, uint32_t pages = 0);
+  // The size at which this process was last admitted as the guest, or zero. It cannot forge that.
+  uint32_t pages_admitted(const ClientProcess& process) const;
 
   // Describes one of the disk's users, for an error message. Empty if there is none.
   std::optional<std::string> describe_one() const;
@@ -70,6 +72,7 @@ class DiskClients {
   // The last of each, which may have exited.
   std::optional<ClientProcess> hypervisor_;
   std::optional<ClientProcess> guest_;
+  uint32_t guest_pages_ = 0;
   std::optional<uid_t> last_user_;
   Fd file_;
   std::string saved_;  // What the file holds.

@@ -5,6 +5,8 @@
 
 #include <array>
 
+#include "io/linux/scratch_folder.h"
+
 namespace tierswap {
 namespace {
 
@@ -30,6 +32,19 @@ TEST(DiskClients, AnEmptyDiskIsAHypervisorsUntilItsSessionHasEnded) {
   }
   clients.remove(session);
   EXPECT_TRUE(clients.check_client(neighbour, Role::hypervisor, /*has_pages=*/false));
+}
+
+TEST(DiskClients, TheNextDaemonKnowsTheSizeOfTheGuestAndOfNoOtherProcess) {
+  const ScratchFolder folder;
+  const ClientProcess guest{.id = 100, .started = 5};
+  DiskClients first;
+  ASSERT_TRUE(first.remember_in(folder / "clients"));
+  ASSERT_TRUE(first.set_guest(guest, 131072));
+
+  DiskClients next;
+  ASSERT_TRUE(next.load(folder / "clients"));
+  EXPECT_EQ(next.pages_admitted(guest), 131072);
+  EXPECT_EQ(next.pages_admitted({.id = 101, .started = 6}), 0);
 }
 
 }  // namespace

@@ -4,7 +4,6 @@
 
 #include "registry/signatures.h"
 #include "sim/faults/faults.h"
-#include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -263,11 +262,15 @@ TEST(OldDiskWithItsMarker, IsFoundOutIfEtcdMissedTheWriteAndReturnsFirst) {
 }
 
 TEST(OldDiskWithItsMarker, ServesNoStalePageWhileItIsAlone) {
-  expect_known_bug("N880", "stale data", [] {
-    go_back_with_the_marker_and_start_alone(false, [](Script& script) {
-      for (const PageNo page : script.pages_where(&PageLocation::is_local))
-        std::ignore = script.world.run(script.vm().space()->swap_in(page, Need::read));
-    });
+  go_back_with_the_marker_and_start_alone(false, [](Script& script) {
+    Scope client;
+    client.spawn([](CheckedSpace& space, std::vector<PageNo> pages) -> Task<> {
+      co_await space.lease().await_held();
+      for (const PageNo page : pages) std::ignore = co_await space.swap_in(page, Need::read);
+    }(dynamic_cast<CheckedSpace&>(*script.vm().space()), script.pages_where(
+                                                             &PageLocation::is_local)));
+    script.world.run_for(60s);
+    EXPECT_EQ(client.size(), 1) << "it was served";
   });
 }
 

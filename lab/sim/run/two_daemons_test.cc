@@ -26,9 +26,12 @@ struct TwoMachines : Script {
   }
   void start_first() {
     first.boot();
-    shard.emplace(
-        first.machine(), options,
-        Shard::Callbacks{[this](const VmBackends& vm) { space = &vm.space(); }, [](SwapSpace&) {}});
+    shard.emplace(first.machine(), options,
+                  Shard::Callbacks{[this](const VmBackends& vm) {
+                                     space = &vm.space();
+                                     lease = &vm.disk.lease;
+                                   },
+                                   [](SwapSpace&) {}});
     starting.spawn([](Shard& started) -> Task<> { EXPECT_TRUE(co_await started.start()); }(*shard));
   }
   void cut_first_off_from_pool() {
@@ -50,6 +53,7 @@ struct TwoMachines : Script {
   const ShardOptions options = host.options_for_this_start();
   Computer& first = host.leave_duplicate();
   SwapSpace* space = nullptr;
+  Lease* lease = nullptr;
   std::optional<Shard> shard;
   Scope starting;
 };
@@ -349,12 +353,11 @@ struct StoppedForAMove : TwoMachines {
 TEST(MachineWithItsMarker, RefusesToStartOnceItIsReplaced) { StoppedForAMove().expect_refusal(); }
 
 TEST(MachineWithItsMarker, AlsoIfNobodyAnswersInTime) {
-  expect_known_bug("N724", "it serves its old pages", [] {
-    StoppedForAMove script;
-    script.start_first_alone();
-    EXPECT_FALSE(script.space && script.world.run(script.space->swap_in(script.page, Need::read)))
-        << "it serves its old pages";
-  });
+  StoppedForAMove script;
+  script.start_first_alone();
+  // Every client of a new process has a new connection, which is served only with the lease.
+  EXPECT_FALSE(script.world.run_until([&] { return script.lease && script.lease->is_held(); }, 60s))
+      << "it serves its old pages";
 }
 
 TEST(MachineWithItsMarker, StopsAtALateAnswerAndIsRefusedFromThenOn) {

@@ -171,12 +171,14 @@ class Endpoint final : public MemoryEndpoint {
     const auto memory =
         LinuxGuestMemory::adopt({socket, watch}, std::move(*request), backend_.space.spec());
     if (!memory) co_return fail(memory);
-    if ((*memory)->has_attached_before()) fit_to_quota(**memory, backend_.space.spec());
+    const bool is_running = (*memory)->has_attached_before();
+    if (is_running) fit_to_quota(**memory, backend_.space.spec());
     const Result<> admitted =
-        Pager::admit(backend_.space.spec(), (*memory)->pages(), (*memory)->limits().entitlement);
+        Pager::admit(backend_.space.spec(), (*memory)->pages(), (*memory)->limits().entitlement,
+                     is_running ? clients.pages_admitted(*process) : 0);
     if (!admitted) co_return admitted;
     // Any other error would stop a guest that is attaching again.
-    if (const Result<> saved = clients.set_guest(*process); !saved)
+    if (const Result<> saved = clients.set_guest(*process, (*memory)->pages()); !saved)
       co_return fail(Code::unreachable, saved.error().message);
     if (const Result<> kept = (*memory)->keep_versions_in(attach::versions_path(path_)); !kept)
       co_return kept;

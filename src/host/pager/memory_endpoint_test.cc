@@ -305,10 +305,7 @@ TEST_F(LimitsTest, AGuestGoesOnIfARecoveryFindsTheQuotaOfAChangeThatFailed) {
   EXPECT_LT(entitlement, kPages * kPageSize);
 }
 
-// A suite of its own, since tests/memory/old_kernel_test.py allows no skip in LimitsTest.
-using LargeGuestTest = LimitsTest;
-
-TEST_F(LargeGuestTest, GoesOnIfARecoveryFindsAQuotaOfUnderAThirtySecondOfIt) {
+TEST_F(LimitsTest, ALargeGuestGoesOnIfARecoveryFindsAQuotaOfUnderAThirtySecondOfIt) {
   constexpr uint64_t kBytes = 512 * kMiB;
   in_daemon([&] {
     space_.vm.set_size_bytes(kBytes);
@@ -320,9 +317,7 @@ TEST_F(LargeGuestTest, GoesOnIfARecoveryFindsAQuotaOfUnderAThirtySecondOfIt) {
   in_daemon([&] { space_.vm.set_quota_bytes(kBytes / 64); });
   start_daemon();
   const Result<attach::Notice> again = guest.attach(socket_);
-  if (again) return;
-  ASSERT_THAT(again.error().message, HasSubstr("may page a guest of up to"));
-  GTEST_SKIP() << "expected failure: bug N826";
+  EXPECT_TRUE(again) << again.error().message;
 }
 
 TEST_F(LimitsTest, ARefusedQuotaLeavesTheResidentLimitAsItWas) {

@@ -255,7 +255,8 @@ class Pager::Parts {
   Scope tasks_;
 };
 
-Result<> Pager::admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_limit) {
+Result<> Pager::admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_limit,
+                      uint32_t pages_admitted) {
   const auto size = [](uint64_t count) { return format_size(count * kPageSize); };
   if (pages == 0 || pages > vm.size_bytes() / kPageSize) {
     return fail(Code::invalid,
@@ -275,7 +276,7 @@ Result<> Pager::admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_li
                             format_size(vm.quota_bytes())));
   }
   if (const uint64_t largest = largest_memory_guest(vm.quota_bytes());
-      pages * kPageSize > largest) {
+      pages > pages_admitted && pages * kPageSize > largest) {
     return fail(
         Code::over_quota,
         fmt::format("with a quota of {}, VM {} may page a guest of up to {}, not {}; raise "

@@ -27,8 +27,11 @@ struct ResidentLimits {
 
 class Pager {
  public:
-  // Whether a guest of this size can be held to this limit within the VM's size and quota.
-  static Result<> admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_limit);
+  // Whether a guest of this size can be held to this limit within the VM's size and quota. One that
+  // is running may keep the size at which it was admitted, although a recovery has found a quota
+  // that would allow no new guest of that size.
+  static Result<> admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_limit,
+                        uint32_t pages_admitted = 0);
 
   // For an admitted guest, whether new or attaching again. Stored pages that are not this guest's
   // are freed.

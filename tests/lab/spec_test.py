@@ -42,10 +42,16 @@ class Models(unittest.TestCase):
     def test_a_catalog_that_comes_in_parts_is_the_one_that_was_made(self):
         self.expect_no_fault("catalog_parts.pml")
 
+    def test_a_replaced_machine_serves_no_new_client(self):
+        self.expect_no_fault("lease.pml")
+
+    def test_yet_an_open_connection_outlives_the_lease(self):
+        self.assertIn("pan:1: assertion violated ((lease>0)", search("lease.pml", "-DREACH"))
+
 
 class Rules(unittest.TestCase):
     def test_each_rule_is_needed(self):
-        for model in "catalog_parts.pml", "local_reuse.pml", "pool_reuse.pml":
+        for model in "catalog_parts.pml", "lease.pml", "local_reuse.pml", "pool_reuse.pml":
             self.assertTrue(rules_of(model))
             for rule in rules_of(model):
                 with self.subTest(rule):

@@ -4,6 +4,9 @@
 
 namespace tierswap {
 
+// Such as a request that only asks a node to pass another on.
+constexpr size_t kWithoutBody = RequestCounts().size() - 1;
+
 class CountingNetwork::Counted final : public Connection {
  public:
   Counted(CountingNetwork& network, std::unique_ptr<Connection> connection)
@@ -39,13 +42,13 @@ void CountingNetwork::count(const Bytes& message) {
   pb::Request request;
   ensure(request.ParseFromString(message), "a shard sends only requests");
   const auto* body = pb::Request::descriptor()->FindFieldByNumber(request.body_case());
-  ensure(body != nullptr, "a request has a body");
-  RequestCount& sent = counts_.at(body->index());
+  RequestCount& sent = counts_.at(body ? body->index() : kWithoutBody);
   ++sent.count;
   sent.bytes += message.size();
 }
 
 std::string request_name(size_t position) {
+  if (position == kWithoutBody) return "without_body";
   return std::string(pb::Request::descriptor()->field(static_cast<int>(position))->name());
 }
 

@@ -18,7 +18,7 @@ uint32_t pages_of_each_vm(uint64_t packed_bytes) {
 HostShape::HostShape(const FleetOptions& options, uint32_t host)
     : nvm_bytes(options.host_nvm),
       overbook(static_cast<double>(kPageSize) / kPackedPageBytes),
-      cold{0, pages_of_each_vm(nvm_bytes * 5 / 4)},
+      cold{0, pages_of_each_vm(nvm_bytes * 9 / 8)},
       hot{cold.end(), options.has_swap_disks ? kHotPages : 0},
       storm{hot.end(), 0} {
   if (!options.storms(host)) return;
@@ -36,8 +36,9 @@ uint64_t pool_node_bytes(const FleetOptions& options) {
     for (uint32_t vm = 0; vm < HostShape::kVms; ++vm) vms += Footprint::of_vm(vm_bytes, vm_bytes);
     backing += pool_backing(vms, shape.nvm_bytes, shape.overbook);
   }
-  // Two copies, and half as much again.
-  return round_up(3 * backing / options.pool_nodes, kMiB) + kPoolNodeReserveBytes;
+  // Two copies fill two fifths of it. In a fuller pool, hosts would keep asking for grants, and put
+  // off their uploads.
+  return round_up(5 * backing / options.pool_nodes, kMiB) + kPoolNodeReserveBytes;
 }
 
 }  // namespace tierswap

@@ -87,6 +87,27 @@ std::string pending_stop(Cluster& cluster) {
   return {};
 }
 
+std::string owed_roll_call(Cluster& cluster) {
+  const Etcd::Keys& keys = cluster.world.etcd.keys;
+  const auto json_at = [&](const std::string& key) {
+    return keys.contains(key) ? keys.at(key) : "{}";
+  };
+  const pb::Era era = *from_json<pb::Era>(kEraKey, json_at(kEraKey));
+  const auto last_of = [&](const Node& node) {
+    const std::string key = "disks/" + node.name();
+    return from_json<pb::DiskRecord>(key, json_at(key)).value_or(pb::DiskRecord()).roll_call();
+  };
+  for (const PoolServer* server : cluster.pool()) {
+    if (!server->draining && is_restored_since(last_of(*server), era))
+      return server->name() + " owes a roll call: " + server->status().roll_call_waits_for();
+  }
+  for (Host& host : cluster.hosts) {
+    if (!is_of_era(last_of(host), era))
+      return host.name() + " owes a roll call: " + host.shard().status().roll_call_waits_for();
+  }
+  return {};
+}
+
 std::string unpaid_memory(Cluster& cluster) {
   for (Host& host : cluster.hosts) {
     if (!host.budget_audit.is_within_budget()) return host.name() + " is over its memory budget";
@@ -140,6 +161,7 @@ void audit_bounds(Cluster& cluster) {
 std::string health_problem(Cluster& cluster) {
   std::string found = outage(cluster);
   if (found.empty()) found = pending_stop(cluster);
+  if (found.empty()) found = owed_roll_call(cluster);
   if (found.empty()) found = remains_of_retired_nodes(cluster);
   if (found.empty()) found = missing_copies(cluster);
   return found.empty() ? unpaid_memory(cluster) : found;

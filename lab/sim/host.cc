@@ -2,6 +2,7 @@
 
 #include "base/rare_path.h"
 #include "format/messages.pb.h"
+#include "format/remedy.h"
 #include "format/segment.h"
 #include "registry/registry.h"
 #include "sim/violation.h"
@@ -48,6 +49,8 @@ Task<Result<>> Host::run_daemon() {
       violation("stale data: {} serves while its former machine takes new clients", name());
   }
   is_moving_ = disk_went_back = may_lack_last_moves_ = false;
+  if (std::exchange(may_have_old_vms_, false))
+    std::erase_if(tenants, [this](const auto& it) { return !daemon_->vms.contains(it.first); });
   for (const auto& [name, tenant] : tenants) {
     if (!daemon_->vms.contains(name) && !retired()) violation("lost data: {} has vanished", name);
   }
@@ -78,6 +81,10 @@ void Host::on_open(Daemon& daemon, const VmBackends& vm) {
   const SwapSpace& space = vm.space();
   const std::string& name = space.spec().name();
   const VmId id{space.spec().id()};
+  if (may_have_old_vms_ && removed_.erase(id) > 0) {
+    rare_path<"sim: a removed VM is back, as an order has warned">();
+    tenants.erase(name);
+  }
   if (removed_.contains(id)) violation("{} is back after its removal", name);
   daemon.vms.emplace(name, vm);
   if (const auto tenant = tenants.find(name); tenant != tenants.end()) {
@@ -144,6 +151,7 @@ Result<> Host::discard_pages() {
   for (auto& [name, tenant] : tenants) {
     for (VmModel::Page& page : tenant.model.pages) page.mark_may_be_lost();
   }
+  may_have_old_vms_ |= cost_of(shard().status(), pb::DISCARD_PAGES).value_or("").contains("VMs");
   return shard().override_start(pb::DISCARD_PAGES);
 }
 

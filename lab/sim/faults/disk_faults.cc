@@ -9,11 +9,14 @@
 namespace tierswap::sim {
 namespace {
 
+// Or keeps the host waiting for an order, since it has been restored.
 bool etcd_exposes(Cluster& cluster, const Node& host, const Node::Rollback& rollback) {
   const std::string key = "disks/" + host.name();
   const Etcd::Keys& keys = cluster.world.etcd.keys;
   const auto record = from_json<pb::DiskRecord>(key, keys.contains(key) ? keys.at(key) : "{}");
-  return !cluster.etcd_may_go_back && counter_in(*record).last_change() >= rollback.first_missing;
+  const auto era = from_json<pb::Era>(kEraKey, keys.contains(kEraKey) ? keys.at(kEraKey) : "{}");
+  return counter_in(*record).last_change() >= rollback.first_missing ||
+         is_restored_since(record->roll_call(), *era);
 }
 
 // A loss counts until the cluster has healed, and only while the disk lacks the host's commit.
@@ -59,26 +62,24 @@ std::unique_ptr<PoolState> state_of(PoolServer& server) {
   return state_on(disk.as_it_reads(), disk.size(), server.options());
 }
 
-// Of the members, the operator's orders and the hosts' manifests.
+// Of the members and the operator's orders, and that each host has run.
 bool knows_all(const PoolState& witness, const PoolState& other) {
   const auto knows_member = [&](const auto& entry) {
     const auto known = witness.members().find(entry.first);
     return known != witness.members().end() && known->second.state() >= entry.second.state();
   };
   const auto knows_order = [&](const auto& it) { return witness.orders().contains(it.first); };
-  const auto knows_manifest = [&](const auto& entry) {
-    return decode(witness.manifest_of(entry.first).number()) >= decode(entry.second.number());
-  };
+  const auto knows_host = [&](const auto& it) { return witness.manifests().contains(it.first); };
   return std::ranges::all_of(other.members(), knows_member) &&
          std::ranges::all_of(other.orders(), knows_order) &&
-         std::ranges::all_of(other.manifests(), knows_manifest);
+         std::ranges::all_of(other.manifests(), knows_host);
 }
 
 }  // namespace
 
-// What the pool knows survives the loss of one disk at a time, and beyond that only etcd may know
-// it. So a second disk is lost only if an unharmed node knows all that any other does.
-bool leaves_evidence(Cluster& cluster, const PoolServer& server) {
+// A restored etcd may know no node but those that tell it of themselves. So a second pool disk is
+// lost only if one is left, old or not, that knows who is in the cluster.
+bool leaves_evidence(Cluster& cluster, const PoolServer& server, const Image& next_disk) {
   const auto is_harmed = [&](const PoolServer& other) {
     return &other == &server || other.lost_data || (other.may_refuse_disk && !other.serving());
   };
@@ -87,21 +88,29 @@ bool leaves_evidence(Cluster& cluster, const PoolServer& server) {
   // The ledger learns only later of the copies that a first daemon goes on taking.
   const auto has_duplicate = [](const PoolServer& any) { return any.duplicate != nullptr; };
   if (harmed > 2 || std::ranges::any_of(cluster.pool_servers, has_duplicate)) return false;
-  // With an emptied etcd, the first two nodes on empty disks look just like a new pool.
-  if (std::ranges::all_of(cluster.pool_servers | std::views::take(2), is_harmed)) return false;
-  const bool has_witness = std::ranges::any_of(cluster.pool(), [&](PoolServer* witness) {
-    const auto known = is_harmed(*witness) || witness->draining ? nullptr : state_of(*witness);
-    return known && std::ranges::all_of(cluster.pool(), [&](PoolServer* other) {
+  const auto knows_cluster = [&](PoolServer& witness) {
+    const uint64_t size = witness.computer().disk.size();
+    const auto known =
+        &witness == &server ? state_on(next_disk, size, witness.options()) : state_of(witness);
+    return known && !witness.draining && !witness.retired() &&
+           (!witness.may_refuse_disk || witness.serving()) &&
+           std::ranges::all_of(cluster.pool(), [&](PoolServer* other) {
              const auto state = state_of(*other);
              return !state || knows_all(*known, *state);
            });
-  });
+  };
+  // With an emptied etcd, the first two nodes on empty disks look just like a new pool.
+  const auto first_two = cluster.pool_servers | std::views::take(2);
+  const bool has_witness = std::ranges::all_of(first_two, is_harmed)
+                               ? std::ranges::any_of(first_two, knows_cluster)
+                               : std::ranges::any_of(cluster.pool_servers, knows_cluster);
   if (has_witness) rare_path<"sim: a second pool disk is lost while etcd may go back">();
   return has_witness;
 }
 
 bool may_go_back(Cluster& cluster, const PoolServer& server, const Image& next_disk) {
-  return leaves_evidence(cluster, server) && std::ranges::all_of(cluster.hosts, [&](Host& host) {
+  return leaves_evidence(cluster, server, next_disk) &&
+         std::ranges::all_of(cluster.hosts, [&](Host& host) {
            return !host.unnoticed_rollback ||
                   keep_last_evidence(cluster, host, *host.unnoticed_rollback, &server, next_disk);
          });

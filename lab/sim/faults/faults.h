@@ -77,7 +77,7 @@ Task<> lose_disk(Cluster& cluster, Node& node);
 // Whether some evidence of every commit would survive the loss of this disk. If not, no system
 // could keep the promises, and the fault is not played.
 bool may_go_back(Cluster& cluster, const PoolServer& server, const Image& next_disk);
-bool leaves_evidence(Cluster& cluster, const PoolServer& server);
+bool leaves_evidence(Cluster& cluster, const PoolServer& server, const Image& next_disk = {});
 void wipe(Cluster& cluster, Node& node);  // And leaves it stopped.
 Task<> order_drain(Cluster& cluster, PoolServer& leaver);
 Task<> order_host_removal(Cluster& cluster, uint32_t host);

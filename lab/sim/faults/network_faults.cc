@@ -78,6 +78,10 @@ Task<> disrupt_etcd(Cluster& cluster) {
     out_of_reach = true;
   }
   co_await random_pause(cluster);
+  if (&out_of_reach == &etcd.down && etcd.down && cluster.world.random().chance(0.3)) {
+    spdlog::debug("etcd is back after a cold start");
+    etcd.begin_era(EraCause::cold_start);
+  }
   etcd.flakiness = 0;
   out_of_reach = false;
 }

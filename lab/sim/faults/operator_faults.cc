@@ -139,36 +139,25 @@ Task<> restore_etcd(Cluster& cluster) {
   co_await restore_etcd_now(cluster);
 }
 
-// While a host cannot reach the pool, etcd alone records its commits and refusals.
+// While a host cannot reach the pool, etcd alone records its refusals.
 static bool only_etcd_knows(Cluster& cluster, const Host& host) {
-  const Etcd::Keys& keys = cluster.world.etcd.keys;
-  const std::string key = "disks/" + host.name();
-  const auto record = from_json<pb::DiskRecord>(key, keys.contains(key) ? keys.at(key) : "{}");
-  const CommitCounter commit = decode(record->counter_for_pool());
   Serial last_refusal;
-  for (const auto& [name, value] : keys) {
+  for (const auto& [name, value] : cluster.world.etcd.keys) {
     if (!name.starts_with("refusals/" + host.name() + "/")) continue;
     for (const RefusalEntry& entry : entries_of(*from_json<pb::RefusalRecord>(name, value)))
       last_refusal = std::max(last_refusal, entry.through);
   }
-  if (commit == CommitCounter{} && last_refusal == Serial{}) return false;
-
-  size_t know_commit = 0;
-  size_t know_refusal = 0;
-  const OwnerId owner = host.options().owner;
-  for (PoolServer* server : cluster.pool()) {
+  const auto knows_refusal = [&](PoolServer* server) {
     const Disk& disk = server->computer().disk;
     const auto state = state_on(disk.as_it_reads(), disk.size(), server->options());
-    if (!state) continue;
-    know_commit += state->progress_of(owner) >= commit ? 1 : 0;
-    know_refusal += state->catalog_of(owner).number() > last_refusal ? 1 : 0;
-  }
-  return 2 * know_commit <= cluster.pool().size() || (last_refusal != Serial{} && know_refusal < 2);
+    return state && state->catalog_of(host.options().owner).number() > last_refusal;
+  };
+  return last_refusal != Serial{} && std::ranges::count_if(cluster.pool(), knows_refusal) < 2;
 }
 
-// If etcd lost a record that only it has, and the host its disk, no evidence would survive: see
-// journal/504. So this waits until the pool has those records, and is not played if that takes
-// long.
+// If etcd lost a refusal that only it has, and the host its disk, every record of that refusal
+// would be destroyed, and its page an error. So this waits until the pool has those, and is not
+// played if that takes long.
 Task<> restore_etcd_beside_lost_disks(Cluster& cluster) {
   co_await wait_until_mid_operation(cluster, any_node(cluster));
   const auto is_last_to_know = std::bind_front(only_etcd_knows, std::ref(cluster));

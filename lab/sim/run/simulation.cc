@@ -4,6 +4,7 @@
 #include "sim/faults/faults.h"
 #include "sim/faults/schedule.h"
 #include "sim/health.h"
+#include "sim/run/restore_orders.h"
 #include "sim/violation.h"
 
 namespace tierswap::sim {
@@ -33,6 +34,9 @@ Simulation::Simulation(uint64_t seed, const Plan& plan) : world(seed), cluster(w
 void Simulation::run(bool always_mixes) {
   spdlog::debug("{}", cluster.plan.describe());
   scope_.spawn(audit_loop());
+  scope_.spawn(operator_loop());
+  // An etcd that is external, or was upgraded, has had no era.
+  if (world.random().chance(0.8)) world.etcd.begin_era(EraCause::new_cluster);
   FaultSchedule faults(cluster);
   add_vms();
   for (uint32_t i = 0; i < cluster.plan.fault_rounds;) {
@@ -304,6 +308,14 @@ void Simulation::remove_vms() {
     const std::string found = health_problem(cluster);
     return found.empty() ? leftover_data(cluster) : found;
   });
+}
+
+// It also acts while faults are under way.
+Task<> Simulation::operator_loop() {
+  for (;;) {
+    co_await world.loop.sleep(world.random().spread(50ms, 3s));
+    give_orders_after_restore(cluster);
+  }
 }
 
 Task<> Simulation::audit_loop() {

@@ -38,6 +38,7 @@ class Simulation {
   void read_from_rebooted_nodes_without_etcd();
   void work_without_one_pool_node();
   void remove_vms();
+  Task<> operator_loop();
   Task<> audit_loop();
 
   Scope scope_;

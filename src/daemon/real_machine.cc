@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/limits.h"
+#include "daemon/restore_watch.h"
 #include "format/checksum.h"
 #include "io/linux/key_signer.h"
 #include "io/linux/nvm_file.h"
@@ -58,6 +59,8 @@ Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& conf
   real.nvm_ = std::move(*nvm);
   real.rollback_marker_ = std::move(*rollback_marker);
   real.network_ = std::move(*network);
+  if (config.has_external_etcd())
+    real.restore_watch_->spawn(watch_for_restores(loop, **etcd, config.cluster));
   real.etcd_ = std::move(*etcd);
   real.signer_ = std::move(*signer);
   return real;

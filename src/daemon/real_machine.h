@@ -34,6 +34,7 @@ class RealMachine {
   std::unique_ptr<Network> network_;
   std::unique_ptr<KeyValue> etcd_;
   std::unique_ptr<Signer> signer_;
+  std::unique_ptr<Scope> restore_watch_ = std::make_unique<Scope>();
 };
 
 }  // namespace tierswap

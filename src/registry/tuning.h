@@ -22,4 +22,7 @@ constexpr Duration kFirstRetirementCheckTimeout = 250ms;
 // may go on for days while a pool node is away.
 constexpr Duration kRollCallInterval = 1s;
 
+// How often a node looks whether an external etcd has gone back.
+constexpr Duration kRestoreWatchInterval = 1s;
+
 }  // namespace tierswap::tuning

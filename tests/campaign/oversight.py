@@ -10,7 +10,7 @@ from tests.campaign.tools import now, until
 
 # The problems that mean that the cluster has not healed. Guests' troubles, such as STALLED, do not.
 NODE_PROBLEMS = {"HOST_DOWN", "HOST_RECOVERING", "POOL_NODE_DOWN", "POOL_NODE_CATCHING_UP", "ETCD_DOWN", "SINGLE_COPIES",
-                 "POOL_DISK_FAILED", "POOL_UNREACHABLE", "GUEST_CUT_OFF", "DRAINING", "NO_THIRD_RECORD"}
+                 "POOL_DISK_FAILED", "POOL_UNREACHABLE", "GUEST_CUT_OFF", "DRAINING", "NO_THIRD_RECORD", "ETCD_RESTORED"}
 
 
 class Oversight:
@@ -58,6 +58,7 @@ class Oversight:
         """Waits until the cluster is whole. From then on it must survive the loss of any one pool disk."""
         since = now()
         while not (whole := until(lambda: self.is_whole(since), 2)) and now() < since + seconds:
+            self.trust_catalogs_after_restore()
             self.discard_unprovable_pages()
         with self.harm:
             harms = self.cluster.history.all("pool harm") + self.cluster.history.all("etcd harm")
@@ -68,8 +69,16 @@ class Oversight:
                 harm.setdefault("repaired", now())
         return True
 
+    def trust_catalogs_after_restore(self) -> None:
+        """This excuses nothing. So it is given only if the restore is the host's sole doubt, and no pool page may have lost both copies."""
+        if not self.status() or any(loss["node"] is None for loss in self.cluster.history.all("loss")):
+            return
+        for problem in self.status()["problems"]:
+            if problem["code"] == "HOST_RECOVERING" and "since etcd was restored, nothing shows" in problem["detail"]:
+                self.cluster.command("host", "trust-catalog", problem["node"].removeprefix("host/"), "--force")
+
     def discard_unprovable_pages(self):
-        """The one override that the runbook calls for, and only after pool pages may have lost both copies."""
+        """An override that the runbook calls for, and only after pool pages may have lost both copies."""
         if not self.status() or not any(loss["node"] is None for loss in self.cluster.history.all("loss")):
             return
         for problem in self.status()["problems"]:

@@ -4,7 +4,6 @@
 
 #include "admin/removal.h"
 #include "sim/health.h"
-#include "sim/run/test_known_bug.h"
 #include "sim/run/test_paired_host.h"
 #include "sim/run/test_script.h"
 
@@ -335,22 +334,21 @@ TEST(PoolWitnessInTurn, ANodeMayBeKilledAtAnyMomentOfTakingAHigherIncarnation) {
 }
 
 // Node 1 had handed its catalogs to node 2 before it lost its own disk, but only etcd knew that.
+// So the host needs an order.
 TEST(PoolWitnessInTurn, SpacedLossesCostNoPoolPageThoughEtcdForgetsTheHandOver) {
-  expect_known_bug("N610", "the host waits for an order to discard its pages", [] {
-    Script script;
-    const Etcd::Keys backup = script.world.etcd.keys;
-    script.host.lose_power();
-    script.node(0).lose_power();
-    script.world.run_for(30s);
-    script.node(1).lose_power();
-    script.world.etcd.keys = backup;
-    for (const size_t i : {0, 1}) script.replace_disk(script.node(i));
-    script.replace_disk(script.host);
-    const bool is_back = script.host_comes_back();
-    ASSERT_TRUE(is_back || script.host.remedy() != pb::DISCARD_PAGES)
-        << "the host waits for an order to discard its pages";
-    EXPECT_TRUE(is_back);
-  });
+  Script script;
+  const Etcd::Keys backup = script.world.etcd.keys;
+  script.host.lose_power();
+  script.node(0).lose_power();
+  script.world.run_for(30s);
+  script.node(1).lose_power();
+  script.world.etcd.restore(backup);
+  for (const size_t i : {0, 1}) script.replace_disk(script.node(i));
+  script.replace_disk(script.host);
+  ASSERT_FALSE(script.host_comes_back());
+  ASSERT_TRUE(script.host.shard().override_start(pb::TRUST_CATALOG));
+  ASSERT_TRUE(script.host_comes_back());
+  script.heal_and_read();
 }
 
 // The same bytes survive as above, so this is what forbids believing node 2's word on the
@@ -823,37 +821,35 @@ TEST_F(PoolWitness, ARecoveryAfterAPowerCutGoesOnOnceTheAbsentNodeIsRetired) {
   heal_and_read();
 }
 
-// A pool of two has no third node. journal/617 shows that no evidence survives.
+// A pool of two has no third node, so no evidence survives.
 TEST(ThirdRecord, OneThatOnlyEtcdHasIsLostInARestore) {
-  expect_known_bug("N617", "stale data", [] {
-    PairedHost run(1, 2);
-    run.pair_nodes_0_and_1();
-    const Etcd::Keys backup = run.world.etcd.keys;
-    run.lose_the_last_catalog({0});
-    run.world.run_for(1s);
-    run.world.etcd.keys = backup;
-    run.start_all();
-    if (run.world.run_until([&] { return run.host.serving(); }, 30s)) run.read_everything();
-  });
+  PairedHost run(1, 2);
+  run.pair_nodes_0_and_1();
+  const Etcd::Keys backup = run.world.etcd.keys;
+  run.lose_the_last_catalog({0});
+  run.world.run_for(1s);
+  run.world.etcd.restore(backup);
+  run.start_all();
+  if (run.world.run_until([&] { return run.host.serving(); }, 30s)) run.read_everything();
+  EXPECT_EQ(run.host.remedy(), pb::TRUST_CATALOG);
 }
 
 // Node 2 has the record, but nobody else knows any more that there is such a node to wait for.
 TEST(ThirdRecord, OneOnANodeThatAllHaveForgottenIsMissed) {
-  expect_known_bug("N617", "stale data", [] {
-    PairedHost run(1, 2);
-    run.pair_nodes_0_and_1();
-    const Etcd::Keys backup = run.world.etcd.keys;
-    const std::array disks = {run.node(0).computer().disk.durable(),
-                              run.node(1).computer().disk.durable()};
-    run.cluster.add_pool_node().start();
-    run.pair_nodes_0_and_1();
-    run.replace_disk(run.host, {});
-    for (const size_t i : {0, 1}) run.replace_disk(run.node(i), disks.at(i));
-    run.world.etcd.keys = backup;
-    run.start_all();
-    run.node(2).kill();
-    if (run.world.run_until([&] { return run.host.serving(); }, 30s)) run.read_everything();
-  });
+  PairedHost run(1, 2);
+  run.pair_nodes_0_and_1();
+  const Etcd::Keys backup = run.world.etcd.keys;
+  const std::array disks = {run.node(0).computer().disk.durable(),
+                            run.node(1).computer().disk.durable()};
+  run.cluster.add_pool_node().start();
+  run.pair_nodes_0_and_1();
+  run.replace_disk(run.host, {});
+  for (const size_t i : {0, 1}) run.replace_disk(run.node(i), disks.at(i));
+  run.world.etcd.restore(backup);
+  run.start_all();
+  run.node(2).kill();
+  if (run.world.run_until([&] { return run.host.serving(); }, 30s)) run.read_everything();
+  EXPECT_EQ(run.host.remedy(), pb::TRUST_CATALOG);
 }
 
 // Node 3 looks new to itself. Only node 2 knows better, and it comes back last.

@@ -1,7 +1,6 @@
 // A VM is removed. Then etcd is restored from a backup that lists it, and its host loses its disk.
 #include <gtest/gtest.h>
 
-#include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -158,13 +157,16 @@ struct RemovalThatThePoolForgets : RemovedVm {
     EXPECT_TRUE(await_removal());
   }
 
-  void expect_no_vm_after_the_pool_goes_back() {
+  void take_the_pool_back() {
     script.world.run_for(100s);
     script.host.lose_power();
     for (const auto& [server, image] : old_disks) server->lose_power();
     for (PoolServer* server : script.cluster.pool())
       script.replace_disk(*server, old_disks.at(server));
     script.replace_disk(script.host);
+  }
+  void expect_no_vm_after_the_pool_goes_back() {
+    take_the_pool_back();
     script.heal_and_read();
     EXPECT_EQ(script.host.shard().status().vms_size(), 0);
   }
@@ -253,11 +255,12 @@ TEST_F(RemovalThatThePoolForgets, ASweepRemovesNoVmThatWasThereOrCameLater) {
 }
 
 TEST_F(RemovalThatThePoolForgets, ItStaysRemovedIfEtcdIsRestoredWhileItsHostIsDown) {
-  expect_known_bug("N981", "is back after its removal", [&] {
-    script.host.lose_power();
-    lose_tombstones();
-    expect_no_vm_after_the_pool_goes_back();
-  });
+  script.host.lose_power();
+  lose_tombstones();
+  script.world.etcd.begin_era(EraCause::restore);
+  take_the_pool_back();
+  EXPECT_FALSE(script.host_comes_back());
+  EXPECT_TRUE(script.host.shard().status().cost_of_remedy().contains("VMs that were removed"));
 }
 
 // A recovery must note the manifest's 64 older removals before the one that only etcd knows of.

@@ -34,6 +34,12 @@ struct TwoMachines : Script {
                                    [](SwapSpace&) {}});
     starting.spawn([](Shard& started) -> Task<> { EXPECT_TRUE(co_await started.start()); }(*shard));
   }
+  void start_first_and_trust_its_disk() {
+    start_first();
+    const auto asks = [&] { return shard->status().waiting_for().starts_with("an operator"); };
+    ASSERT_TRUE(world.run_until(asks, 20s)) << shard->status().waiting_for();
+    ASSERT_TRUE(shard->override_start(pb::TRUST_DISK));
+  }
   void cut_first_off_from_pool() {
     for (PoolServer* server : cluster.pool()) {
       world.fabric.cut(first.port, server->computer().port);
@@ -60,21 +66,19 @@ struct TwoMachines : Script {
 
 // Nothing that the first daemon reaches knows of the second any more.
 TEST(TwoDaemons, TheFirstTakesNoChangeThoughEtcdHasForgottenTheSecond) {
-  expect_known_bug("N920", "the second daemon lacks the free", [] {
-    TwoMachines script;
-    script.first.kill();
-    script.start_first();
-    script.world.run_for(2s);
-    const Etcd::Keys backup = script.world.etcd.keys;
-    script.cut_first_off_from_pool();
-    script.first.process.pause();
-    script.host.start();
-    ASSERT_TRUE(script.host_comes_back());
-    script.host.computer().process.pause();
-    script.world.etcd.keys = backup;
-    script.first.process.resume();
-    script.expect_second_to_show_a_free_by_first();
-  });
+  TwoMachines script;
+  script.first.kill();
+  script.start_first();
+  script.world.run_for(2s);
+  const Etcd::Keys backup = script.world.etcd.keys;
+  script.cut_first_off_from_pool();
+  script.first.process.pause();
+  script.host.start();
+  ASSERT_TRUE(script.host_comes_back());
+  script.host.computer().process.pause();
+  script.world.etcd.restore(backup);
+  script.first.process.resume();
+  script.expect_second_to_show_a_free_by_first();
 }
 
 // Of five pool nodes, the first daemon reaches two and the second has fenced the other three.
@@ -296,31 +300,52 @@ TEST(TwoDaemons, NorIfTheSharedNodeRebootsOnAnOldDisk) {
 // The restore comes between the two starts, so both take one incarnation. The first daemon loses
 // the pool before that has a counter of its run. Either may draw the higher epoch.
 TEST(TwoDaemons, NorIfBothHaveBeenIssuedOneIncarnation) {
-  expect_known_bug("N920", "the second daemon lacks the free", [] {
-    for (uint64_t draws = 0; draws < 8; ++draws) {
-      TwoMachines script;
-      for (uint64_t i = 0; i < draws; ++i)
-        script.world.run_for(script.world.random().spread(1ms, 1s));
-      script.first.lose_power();
-      const Etcd::Keys backup = script.world.etcd.keys;
-      for (PoolServer* server : script.cluster.pool()) server->computer().etcd.cut_off = true;
-      script.host.start();
-      while (!script.host.computer().rollback_marker.counter) script.world.run_for(1us);
-      script.cut_host_off_both_ways();
-      while (!script.host.waiting_for().contains("to fence")) script.world.run_for(100us);
-      script.host.computer().process.pause();
-      script.world.etcd.keys = backup;
-      script.start_first();
-      while (!script.shard->status().waiting_for().contains("what it has in the pool"))
-        script.world.run_for(1us);
-      const std::optional<CommitCounter> before = script.first.rollback_marker.counter;
-      while (script.first.rollback_marker.counter == before) script.world.run_for(1us);
-      script.world.fabric.mend_all();
-      script.cut_first_off_from_pool();
-      ASSERT_TRUE(script.world.run_until([&] { return script.space != nullptr; }, 20s));
-      script.expect_second_to_show_a_free_by_first();
-    }
-  });
+  for (uint64_t draws = 0; draws < 8; ++draws) {
+    TwoMachines script;
+    for (uint64_t i = 0; i < draws; ++i)
+      script.world.run_for(script.world.random().spread(1ms, 1s));
+    script.first.lose_power();
+    const Etcd::Keys backup = script.world.etcd.keys;
+    for (PoolServer* server : script.cluster.pool()) server->computer().etcd.cut_off = true;
+    script.host.start();
+    while (!script.host.computer().rollback_marker.counter) script.world.run_for(1us);
+    script.cut_host_off_both_ways();
+    while (!script.host.waiting_for().contains("to fence")) script.world.run_for(100us);
+    script.host.computer().process.pause();
+    script.world.etcd.restore(backup);
+    script.start_first_and_trust_its_disk();
+    while (!script.shard->status().waiting_for().contains("what it has in the pool"))
+      script.world.run_for(1us);
+    const std::optional<CommitCounter> before = script.first.rollback_marker.counter;
+    while (script.first.rollback_marker.counter == before) script.world.run_for(1us);
+    script.world.fabric.mend_all();
+    script.cut_first_off_from_pool();
+    ASSERT_TRUE(script.world.run_until([&] { return script.space != nullptr; }, 20s));
+    script.expect_second_to_show_a_free_by_first();
+  }
+}
+
+// The same, but the first has had its roll call, so etcd alone records its free.
+TEST(TwoDaemons, TheSecondStopsIfItsIncarnationWasIssuedAgainDuringItsStart) {
+  for (uint64_t draws = 0; draws < 8; ++draws) {
+    TwoMachines script;
+    script.world.run_for(draws * 10ms);
+    script.first.lose_power();
+    const Etcd::Keys backup = script.world.etcd.keys;
+    script.host.start();
+    while (!script.host.computer().rollback_marker.counter) script.world.run_for(1us);
+    script.host.computer().process.pause();
+    script.world.etcd.restore(backup);
+    script.start_first_and_trust_its_disk();
+    script.world.run_for(45s);
+    ASSERT_NE(script.space, nullptr);
+    script.cut_first_off_from_pool();
+    ASSERT_TRUE(
+        script.world.run(script.space->free({script.page, 1}, script.first.process.now() + 5s)));
+    script.host.computer().process.resume();
+    EXPECT_FALSE(script.host_comes_back());
+    EXPECT_FALSE(script.first.process.halted());
+  }
 }
 
 // The first machine's daemon was stopped for the move. That machine has not rebooted, so its

@@ -601,36 +601,27 @@ TEST(ReportOfADrain, OutlastsItsMakersMoveToAnEmptyDiskAtAnotherAddress) {
   EXPECT_TRUE(pool.status(1).caught_up()) << pool.status(1).waiting_for();
 }
 
-TEST(DrainedNodeThatRanAgain, NorIfEtcdForgetsThatRunToo) {
-  sim::expect_known_bug("N910", "it vouches for a disk without the catalog",
-                        [] { expect_a_wait_for_a_drained_node_that_ran_again(4, true); });
-}
-
-// Node 2 has missed the drain too, has heard the later run, and keeps its disk.
-TEST(DrainedNodeThatRanAgain, NorThenIfAnotherPeerHasHeardThatRun) {
-  sim::expect_known_bug("N910", "it vouches for a disk without the catalog", [] {
-    TestPool pool{5};
+// Nobody could know of such a catalog if etcd forgot that run too. So it must not count while the
+// two nodes that know of the drain are down. In a pool of five, a third node has missed the drain.
+TEST(DrainedNodeThatRanAgain, SharesNoCatalogThatAnotherRestoreWouldHide) {
+  for (const uint32_t nodes : {4, 5}) {
+    TestPool pool{nodes};
     TestOwner owner{pool};
     const sim::Etcd::Keys backup = pool.world.etcd.keys;
-    for (const uint32_t n : {1, 2}) pool.nodes[n].computer.etcd.cut_off = true;
+    for (uint32_t n = 1; n < nodes - 2; ++n) pool.nodes[n].computer.etcd.cut_off = true;
     pool.drain(0);
     pool.world.run_for(10s);
-    ASSERT_EQ(pool.status(4).seen_drained_size(), 1);
-    for (const uint32_t n : {3, 4}) pool.kill(n);
+    ASSERT_EQ(pool.status(nodes - 1).seen_drained_size(), 1);
+    for (const uint32_t n : {nodes - 2, nodes - 1}) pool.kill(n);
     pool.replace_disk(0);
-    pool.world.etcd.keys = backup;
-    for (const uint32_t n : {1, 2}) pool.nodes[n].computer.etcd.cut_off = false;
+    pool.world.etcd.restore(backup);
+    for (uint32_t n = 1; n < nodes - 2; ++n) pool.nodes[n].computer.etcd.cut_off = false;
     pool.start(0);
-    pool.world.run_for(3s);
-    ASSERT_TRUE(owner.publish(0, 1, TestOwner::catalog(1)));
-
-    pool.kill(0);
-    pool.replace_disk(1);
-    pool.world.etcd.keys = backup;
-    for (const uint32_t n : {1, 3, 4}) pool.start(n);
-    pool.world.run_for(30s);
-    ASSERT_TRUE(owner.fence(1).catching_up()) << "it vouches for a disk without the catalog";
-  });
+    for (uint64_t number = 1; number < 10; ++number) {
+      pool.world.run_for(3s);
+      EXPECT_FALSE(catalog_counts(owner, 0, 1, number)) << nodes;
+    }
+  }
 }
 
 // This is what forbids taking each later incarnation that a peer has heard for a run as a member.

@@ -65,6 +65,7 @@ ProxyRules::Decision authorize_etcd_request(const std::string& cluster,
 
 Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& config) {
   auto opened = std::make_unique<AuthProxy>();
+  opened->data_ = config.data;
   auto etcd = EtcdGateway::make(opened->loop_, config.etcd_options());
   if (!etcd) return fail(etcd);
   opened->etcd_ = std::move(*etcd);
@@ -77,14 +78,18 @@ Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& confi
                                            "etcd/" + std::to_string(config.id));
   auto authorize = [&keys, &quota = opened->quota_.emplace(opened->loop_, *opened->etcd_),
                     &operator_key = opened->etcd_->operator_key(), cluster = config.cluster,
-                    &pending_era = opened->pending_era_, disk = config.data / kMemberFolder,
+                    &self = *opened, disk = config.data / kMemberFolder,
                     reported = std::set<std::string>()](
                        const ProxyRules::Request& request) mutable -> ProxyRules::Decision {
     if (request.caller == "admin" && request.path == kRevocationsPath)
       return HttpAnswer{.status = kHttpOk, .body = keys.take_revocations(request.body)};
     if (request.path == kReleasePath) return HttpAnswer{.status = kHttpOk, .body = kRelease};
+    if (request.caller.starts_with("etcd/") && request.path == kLogSummaryPath) {
+      if (const Result<> prepared = self.prepare_for_cold_start(); !prepared)
+        return HttpAnswer{.status = kHttpUnavailable, .body = prepared.error().message};
+    }
     if (is_trusted(request.caller)) return serve_disk(disk, request.path);
-    if (pending_era.size() > 0)
+    if (self.pending_era_->size() > 0)
       return HttpAnswer{.status = kHttpUnavailable, .body = "it has yet to begin a new era"};
     ProxyRules::Decision decision = authorize_etcd_request(cluster, request, &operator_key, &quota);
     if (std::holds_alternative<HttpAnswer>(decision) && reported.insert(request.caller).second) {
@@ -98,9 +103,22 @@ Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& confi
       {.authorize = authorize, .socket = kEtcdSocket, .relays = is_relayed, .trusts = is_trusted});
   if (!proxy) return fail(proxy);
   opened->proxy_ = std::move(*proxy);
-  opened->pending_era_.spawn(begin_pending_era(opened->loop_, *opened->own_etcd_, config.data));
+  opened->begin_any_pending_era();
   opened->thread_ = std::jthread([&loop = opened->loop_] { loop.run(); });
   return opened;
+}
+
+void AuthProxy::begin_any_pending_era() {
+  pending_era_.emplace().spawn(begin_pending_era(loop_, *own_etcd_, data_));
+}
+
+// The member that asks is about to give this one a quorum, from a disk that may be old. A node's
+// request that waits for that quorum would then be answered before the new era has begun.
+Result<> AuthProxy::prepare_for_cold_start() {
+  if (Result<> noted = note_pending_era(data_, EraCause::cold_start); !noted) return noted;
+  begin_any_pending_era();
+  proxy_->hang_up_on_untrusted();
+  return {};
 }
 
 }  // namespace tierswap

@@ -28,13 +28,17 @@ class AuthProxy {
   ~AuthProxy() { loop_.stop(); }
 
  private:
+  void begin_any_pending_era();
+  Result<> prepare_for_cold_start();
+
+  std::filesystem::path data_;
   LinuxLoop loop_;
   std::unique_ptr<HttpsProxy> proxy_;
   std::unique_ptr<EtcdGateway> etcd_;
   std::optional<KeyUpdater> keys_;  // Keeps the member's keys current, for the proxy and for etcd.
   std::optional<RecordQuota> quota_;
   std::unique_ptr<EtcdGateway> own_etcd_;  // Leads to this member alone.
-  Scope pending_era_;                      // No node is answered while it has a task.
+  std::optional<Scope> pending_era_;       // No node is answered while it has a task.
   std::jthread thread_;
 };
 

@@ -44,7 +44,7 @@ class CatchUp {
     co_await EtcdPeer::ask_all(peers_, timeout);
     if (is_current_ && !co_await EtcdPeer::any_denies(peers_, own_, timeout)) {
       spdlog::info("no member denies this one's id any longer");
-      co_return true;
+      co_return note_cold_start();  // Another member may have gone by this one's log meanwhile.
     }
     if (most_are_running(peers_)) co_return co_await follow_quorum(timeout);
     co_return has_heard_enough() && co_await take_newest_log();
@@ -95,14 +95,17 @@ class CatchUp {
       newest = {std::max(newest.end, log->end), std::max(newest.current_term, log->current_term)};
     }
     // Every member that had some write may have rebooted on an older disk.
-    if (const Result<> noted = note_pending_era(config_.data, EraCause::cold_start); !noted) {
-      warn_once(noted.error().message);
-      co_return false;
-    }
+    if (!note_cold_start()) co_return false;
     const uint64_t new_term = newest.current_term + 1;
     if (self_.log.end == newest.end && own_.member != 0) co_return keep_own_log(new_term);
     co_return source&& co_await copy_from(*source, DiskCopy::Database::from_file, newest.end,
                                           new_term);
+  }
+
+  bool note_cold_start() {
+    const Result<> noted = note_pending_era(config_.data, EraCause::cold_start);
+    if (!noted) warn_once(noted.error().message);
+    return noted.has_value();
   }
 
   bool keep_own_log(uint64_t new_term) {

@@ -27,7 +27,7 @@ constexpr unsigned kHttpNotFound = 404;
 
 // What follows kDiskPath is one of these two, or "FILE@OFFSET" for a piece of a file.
 constexpr const char* kListing = "listing";
-constexpr const char* kSummary = "summary";
+constexpr const char* kSummary = kLogSummaryPath + std::string_view(kDiskPath).size();
 constexpr const char* kDatabase = "snap/db";
 constexpr const char* kPendingEra = "pending_era";  // In a listing.
 

@@ -12,9 +12,11 @@ namespace tierswap {
 
 // The source's side, which its supervisor answers on the client port.
 inline constexpr const char* kDiskPath = "/disk/";
+inline constexpr const char* kLogSummaryPath = "/disk/summary";
 HttpAnswer serve_disk(const std::filesystem::path& member, const std::string& path);
 
 // Asks a running member's supervisor about its log. Fails while that member is the leader.
+// That member then has an era pending, so ask only if there is no quorum; see pending_era.h.
 Task<Result<LogSummary>> fetch_log_summary(EtcdPeer& source);
 
 class DiskCopy {

@@ -209,6 +209,12 @@ class BeastProxy final : public HttpsProxy {
     std::ignore = state_->acceptor.close(ignored);
   }
 
+  void hang_up_on_untrusted() override {
+    for (const auto& [caller, load] : state_->loads) {
+      for (const auto& [id, client] : load.connections) client->next_layer().close();
+    }
+  }
+
  private:
   std::shared_ptr<ProxyState> state_;
 };

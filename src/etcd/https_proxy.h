@@ -35,6 +35,9 @@ class HttpsProxy {
   static Result<std::unique_ptr<HttpsProxy>> open(LinuxLoop& loop, const std::string& address,
                                                   const TlsFiles& files, ProxyRules rules);
   virtual ~HttpsProxy() = default;
+
+  // Closes the connections of all callers that are not trusted. Their requests get no answer.
+  virtual void hang_up_on_untrusted() = 0;
 };
 
 }  // namespace tierswap

@@ -3,6 +3,8 @@
 // The era is a key in etcd, so it can be written only once there is a quorum. A member therefore
 // notes the cause in its data folder before it changes or uses its disk, and its proxy turns nodes
 // away until the era has begun. A member that copies its disk meanwhile takes the note along.
+// A running member makes such a note too when another asks how long its log is. Its own disk is
+// confirmed, but it may lack writes that only the others had.
 #pragma once
 
 #include <filesystem>

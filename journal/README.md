@@ -24,6 +24,8 @@ Read these first, in this order.
 | [240 Reusing space in place](240-reusing-space-in-place.md) | New records fill gaps, which keeps wear low on full tiers |
 | [130 An old disk never answers](130-an-old-disk-never-answers.md) | A host's progress is recorded away from its disk |
 | [035 The simulator](035-the-simulator.md) | The shipped code runs under seeded faults, and every answer is judged |
+| [411 A memory guest notes its pages' versions](411-a-guest-notes-its-pages-versions.md) | A guest accepts only the version that it saved, so recovery cannot give it a wrong page |
+| [419 A lease for new clients of swap disks](419-the-lease.md) | A replaced machine takes no new client of a swap disk |
 
 The sections below list every decision by subject. Pages on single bugs have [a folder and an index of their own](bugs/README.md).
 Source comments cite an entry by its number, as in `journal/504`; numbers from 500 up are nearly all in `bugs/`.
@@ -80,6 +82,9 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [051 Changing limits](051-changing-limits.md) | A new pager takes over, and a shrinking guest gets one frame back for every two |
 | [098 Disk or memory](098-disk-or-memory.md) | A first memory guest takes an unused VM for good; `vm set` loosens before it tightens |
 | [301 A fault from the pool](301-a-fault-from-the-pool.md) | The fault thread reads it over a borrowed connection, which halves the tail; polling lost |
+| [411 A memory guest notes its pages' versions](411-a-guest-notes-its-pages-versions.md) | The guest keeps each absent page's version, and every install checks it |
+| [412 Reading a copy back before an eviction](412-reading-a-copy-back-before-an-eviction.md) | An unchanged page leaves only once a stored copy has read right |
+| [427 Guards around QEMU: numbers shared with C, and kernels](427-guards-that-never-fired.md) | Numbers that are shared with C are checked against a C compiler, and only Linux 6.1.8 or later pages a guest |
 
 ## Placement
 
@@ -168,6 +173,8 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [350 Catalogs in parts](350-catalogs-in-parts.md) | A new pair of nodes gets only what it lacks, and a large catalog is gathered in a draft, so its size has no cap |
 | [352 What limits a pool node's intake](352-intake-again.md) | It reaches 84% of bare writers; larger batches, early writeback and not relaying store no more |
 | [353 Storms on separate machines, again](353-storms-on-machines-again.md) | Admitting and removing meet their aims; the network accounts for most of a grant's tail |
+| [422 What `pool rm` may claim](422-what-pool-rm-may-claim.md) | Partners read their copies first, and a loss is stated only from a fresh inventory |
+| [423 A repair may wait](423-a-repair-may-wait.md) | After some damage a second copy waits, and no record is given up meanwhile |
 
 ## Old and wrong disks
 
@@ -183,6 +190,10 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [146 Damaged records stay](146-damaged-records-stay.md) | No error gives up a copy; the space around a damaged record is reused. With a list of every place that drops data |
 | [688 Recovery in release 0.1.0](688-recovery-in-release-0-1-0.md) | That release's rules and promises for recovery, in one place |
 | [099 A missing mount](099-a-missing-mount.md) | A note beside the config tells a disk that is not mounted from one that was emptied |
+| [419 A lease for new clients of swap disks](419-the-lease.md) | New connections need a lease of 30 s, and a successor waits it out |
+| [420 What is left of N880, N719 and N826](420-what-is-left-beside-the-lease.md) | Each is mended, or falls under an exception of the fault model |
+| [424 An etcd member's marker names its log](424-an-etcd-marker-names-its-log.md) | A final marker has a checksum of the log |
+| [426 Upgrades, and what a build cannot understand](426-what-a-build-cannot-understand.md) | Format 7 takes over 6, and what cannot be verified counts as silent, not as absent |
 
 ## Operating it
 
@@ -218,6 +229,10 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [264 The figures before the new pager](264-figures-before-the-new-pager.md) | The former page on performance, kept for comparison |
 | [689 The figures before the fixes](689-figures-before-the-fixes.md) | The former pages on performance, sharing, scale and targets, kept for comparison |
 | [190 What the correctness fixes cost](190-what-the-fixes-cost.md) | The same mean stall, 5 to 11% more wear, and NBD writes 6 to 30% slower |
+| [429 A scenario in which the pool is the limit](429-a-pool-that-is-the-limit.md) | The pool nodes are confined to a few cores, so that a storm outruns them |
+| [430 The load of hundreds of hosts on a real pool](430-the-fleet-benchmark.md) | Emulated hosts run the shipped shard on NVM in memory |
+| [431 Stall by cause](431-stall-by-cause.md) | The pager stamps each step of a fault, and the guest splits its own waits by them |
+| [437 Recording whole VMs](437-recording-whole-vms.md) | A plugin for QEMU's emulator records guest-physical pages, with requests in bursts |
 
 ## Checking
 

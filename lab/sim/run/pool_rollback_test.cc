@@ -320,10 +320,12 @@ TEST_F(PoolRollback, NewMembersDoNotConfirmAnOldDiskIfTheHostsNodesMissedThemToo
   for (Node* each : std::initializer_list<Node*>{&host, &node(0), &node(1)}) {
     each->computer().etcd.cut_off = true;
   }
+  world.fabric.cut(node(2).computer().port, host.computer().port);  // Or it would tell the host.
   grow_pool_to(5);
   node(2).kill();
   const Image old = write_local_page();
   host.lose_power();
+  world.fabric.mend_all();
   for (const size_t i : {0, 1}) node(i).kill();
   for (Node* each : cluster.nodes()) each->computer().etcd.cut_off = false;
   node(2).start();

@@ -55,7 +55,7 @@ class DiskClients {
 
   // The same for a memory guest.
   Result<> check_guest(const ClientProcess& process) const;
-  Result<> set_guest(const ClientProcess& process, uint32_t pages = 0);
+  Result<> set_guest(const ClientProcess& process, uint32_t pages);
   // The size at which this process was last admitted as the guest, or zero. It cannot forge that.
   uint32_t pages_admitted(const ClientProcess& process) const;
 

@@ -71,6 +71,7 @@ Task<pb::Reply> HostCounters::report(OwnerId owner, CommitCounter disk) {
     progress.set_fenced_incarnation(incarnation_of(fence->second));
   progress.set_catching_up(state_.catching_up());
   progress.set_may_lack_counters(may_lack_counters() && !knows_owner);
+  progress.set_may_miss_successor(may_lack_counters());
   progress.set_quorum_base(state_.quorum_base());
   for (const auto& [id, member] : state_.members()) {
     if (member.state() == pb::PoolMember::LEFT) continue;

@@ -78,6 +78,13 @@ Task<bool> ProgressRecorder::await_reach(Deadline change) {
   co_return true;
 }
 
+Task<bool> ProgressRecorder::confirm_epoch(Time deadline) {
+  const BootTime began = ask_since_ = loop_.boot_time();
+  send_to_all();
+  while (accepted_since_ < began && loop_.now() < deadline) co_await recorded_.wait(deadline);
+  co_return accepted_since_ >= began;
+}
+
 CommitCounter ProgressRecorder::request_recording() {
   wanted_ = disk_.counter();
   send_to_all();
@@ -126,14 +133,15 @@ void ProgressRecorder::count_answers() {
   for (const Link& link : links_.all()) {
     const Node& node = nodes_[link->id()];
     const bool counts = link->reads.responsive() && node.connection == link->reads.connections();
-    counters.push_back(counts ? node.recorded : CommitCounter{});
+    const bool vouches = counts && !node.may_miss_successor;
     checked.push_back(counts ? node.checked : CommitCounter{});
-    times.push_back(counts ? node.answered_at : Time::min());
-    // One that is catching up may have lost a successor's fence.
-    asked.push_back(counts && node.is_caught_up ? node.asked_at : BootTime::min());
+    counters.push_back(vouches ? node.recorded : CommitCounter{});
+    times.push_back(vouches ? node.answered_at : Time::min());
+    asked.push_back(vouches ? node.asked_at : BootTime::min());
   }
   if (counters.empty()) return;
-  lease_.renew(reached_by_majority(asked));
+  accepted_since_ = std::max(accepted_since_, reached_by_majority(asked));
+  lease_.renew(accepted_since_);
   labels_.note_checked(reached_by_majority(checked));
   note_recorded(reached_by_majority(counters), reached_by_majority(times));
 }
@@ -141,7 +149,7 @@ void ProgressRecorder::count_answers() {
 bool ProgressRecorder::is_pool_in_reach() {
   const size_t count = std::ranges::count_if(links_.all(), [&](const Link& link) {
     const Node& node = nodes_[link->id()];
-    return link->reads.responsive() && !node.has_failed &&
+    return link->reads.responsive() && !node.has_failed && !node.may_miss_successor &&
            (!node.sending_since || loop_.now() < *node.sending_since + tuning::kProgressLateAfter);
   });
   return 2 * count > links_.all().size();
@@ -155,8 +163,13 @@ bool ProgressRecorder::majority_has(CommitCounter counter) {
   return links_.all().empty() || 2 * count > links_.all().size();
 }
 
+// An idle host asks the pool nothing for as long as the registry renews its lease.
 Task<> ProgressRecorder::tick_loop() {
-  for (;; co_await loop_.sleep(tuning::kProgressRecordInterval)) request_recording();
+  for (;; co_await loop_.sleep(tuning::kProgressRecordInterval)) {
+    if (lease_.needs_renewal())
+      ask_since_ = std::max(ask_since_, loop_.boot_time() - tuning::kLeaseRenewalAge);
+    request_recording();
+  }
 }
 
 Task<> ProgressRecorder::reconnect_loop() {
@@ -195,15 +208,13 @@ bool ProgressRecorder::passes_check(Node& node, CommitCounter counter,
   return true;
 }
 
-// One request to a node at a time, so a slow node gets fewer of them. An idle host sends none for
-// as long as the registry renews its lease.
+// One request to a node at a time, so a slow node gets fewer of them.
 Task<> ProgressRecorder::send(Link link) {
   Node& node = nodes_[link->id()];
   const auto is_behind = [&] {
     return node.recorded < wanted_ || node.answered_at < answer_wanted_since_ ||
            !node.is_caught_up || node.connection != link->reads.connections() ||
-           (lease_.needs_renewal() &&
-            loop_.boot_time() >= node.asked_at + tuning::kLeaseRenewalAge);
+           node.may_miss_successor || node.asked_at < ask_since_;
   };
   while (link->reads.responsive() && is_behind()) {
     const CommitCounter counter = disk_.counter();
@@ -234,6 +245,7 @@ Task<> ProgressRecorder::send(Link link) {
     node.recorded = counter;
     node.connection = connection;
     node.is_caught_up = !reply.progress().catching_up();
+    node.may_miss_successor = !node.is_caught_up || reply.progress().may_miss_successor();
     node.answered_at = loop_.now();
     node.asked_at = asked_at;
     count_answers();

@@ -6,6 +6,10 @@
 //
 // The same request carries the shard's epoch, so it also fences every earlier run of the shard,
 // and a majority of the answers renews the lease.
+//
+// A node that has rebooted or lost data may have lost a successor's fence, and a restored registry
+// does not give that back. So it is no part of a majority until it has copied the counters from
+// half of the pool, which brings the successor's. The registry stands in meanwhile.
 #pragma once
 
 #include "host/lease/lease.h"
@@ -36,6 +40,9 @@ class ProgressRecorder {
   // disk's.
   Task<> fence_majority();
 
+  // Asks anew, and returns whether a majority has shown by the deadline that there is no successor.
+  Task<bool> confirm_epoch(Time deadline);
+
   // Sends the present counter to the pool, and returns it.
   CommitCounter request_recording();
   // Returns once the present counter is on a majority of the members, or else in the registry. From
@@ -58,6 +65,7 @@ class ProgressRecorder {
     CommitCounter checked;    // When it took this, it had no counter of another history.
     uint64_t connection = 0;  // On a later one, the node may have a new disk.
     bool is_caught_up = false;
+    bool may_miss_successor = false;
     Time answered_at = Time::min();
     BootTime asked_at = BootTime::min();  // For that answer.
     std::optional<Time> sending_since;
@@ -87,6 +95,8 @@ class ProgressRecorder {
   pb::CommitCounter last_signed_;
   CommitCounter wanted_;
   Time answer_wanted_since_ = Time::min();
+  BootTime ask_since_ = BootTime::min();
+  BootTime accepted_since_ = BootTime::min();
   // The highest counter that has counted as recorded, and when a recording last succeeded.
   CommitCounter safe_;
   Time answered_at_ = Time::min();

@@ -348,6 +348,10 @@ class ProblemFinder {
           fmt::format("reaches {} of {} running pool nodes", reached, active_pool_nodes_.size()));
     }
     report_roll_call(shard.roll_call_waits_for());
+    if (!shard.roll_call_waits_for().empty() && shard.roll_call_waits_for() == shard.waiting_for())
+      problems.back().advice =
+          fmt::format("Its swap disks take no write meanwhile. See `tierswap host trust-disk {}`.",
+                      node_.substr(node_.find('/') + 1));
     if (shard.lacks_third_record()) {
       report(kNoThirdRecord,
              "writes to pool pages, and moves to the pool, wait for etcd or more pool nodes");

@@ -18,12 +18,16 @@ constexpr auto kWasReplaced =
     "Nothing was changed elsewhere. Disable this service. To move the host here instead, stop its "
     "other daemon and start this one once with --take-over, which gives up every page that is not "
     "in the pool if anything was written on the other machine. Clients that stay connected to a "
-    "daemon there can go on reading old pages";
+    "daemon there can go on reading old pages. If the host has no pool, only etcd knows of the "
+    "move, so wipe "
+    "the other machine's disk: it could serve old pages if etcd's disks ever go back";
 constexpr auto kRanElsewhere =
     "this host last ran on another machine, or this one has a new name, and nothing shows that its "
     "daemon has stopped. Nothing was changed elsewhere. Stop that daemon or switch its machine "
     "off, and start this one once with --take-over. If it still runs, clients that stay connected "
-    "to it can go on reading old pages";
+    "to it can go on reading old pages. If the host has no pool, only etcd knows of the move, so "
+    "wipe "
+    "the other machine's disk: it could serve old pages if etcd's disks ever go back";
 
 bool lists_as_former(const pb::DiskRecord& record, uint64_t machine) {
   return std::ranges::count(record.former_machines(), machine) > 0;

@@ -7,12 +7,14 @@
 namespace tierswap {
 
 HostRollCall::HostRollCall(Loop& loop, const Journal& journal, DiskCheck& disk_check,
-                           PoolLinks& links, const CatalogPublisher& catalog,
-                           const ManifestPublisher& manifest, std::function<bool()> is_confirmed)
+                           PoolLinks& links, ProgressRecorder& progress,
+                           const CatalogPublisher& catalog, const ManifestPublisher& manifest,
+                           std::function<bool()> is_confirmed)
     : loop_(loop),
       journal_(journal),
       disk_check_(disk_check),
       links_(links),
+      progress_(progress),
       catalog_(catalog),
       manifest_(manifest),
       is_confirmed_(std::move(is_confirmed)) {
@@ -40,6 +42,13 @@ Task<std::string> HostRollCall::try_to_finish(pb::Era era) {
     if (links_.all().empty()) co_return "the pool nodes to start";
     if (is_after_restore_ ? !unheard.empty() : 2 * unheard.size() >= links_.all().size())
       co_return node_names(unheard);
+    // Those that have answered may have lost a successor's fence.
+    waiting_for_ = "a majority of the pool nodes to catch up";
+    if (!co_await progress_.confirm_epoch(loop_.now() + tuning::kMaxRecoveryCallTimeout))
+      co_return waiting_for_;
+  } else if (is_after_restore_ && !era.is_new_cluster() && trusted_restore_ != era.restore()) {
+    restore_in_doubt_ = era.restore();
+    co_return "an operator: it has no pool, and etcd may have forgotten that it was replaced";
   }
   if (has_pool && is_after_restore_) {
     if (std::string awaited = co_await await_roll_calls_of_pool(era); !awaited.empty())

@@ -6,10 +6,13 @@
 // After a restore the shard hears every pool node instead, once each has had its own roll call. It
 // then notes how far its disk, its catalog and its manifest have come. That stands in for all that
 // etcd has forgotten of this host: only something older than the note is still in doubt.
+//
+// A host without a pool has nobody to hear. After a restore it waits for an operator's order.
 #pragma once
 
 #include "host/pool_client/catalog_publisher.h"
 #include "host/pool_client/manifest_publisher.h"
+#include "host/pool_client/progress_recorder.h"
 #include "registry/disk_check.h"
 
 namespace tierswap {
@@ -18,11 +21,18 @@ class HostRollCall {
  public:
   // `is_confirmed` says whether etcd and a majority of the pool have found the disk current.
   HostRollCall(Loop& loop, const Journal& journal, DiskCheck& disk_check, PoolLinks& links,
-               const CatalogPublisher& catalog, const ManifestPublisher& manifest,
-               std::function<bool()> is_confirmed);
+               ProgressRecorder& progress, const CatalogPublisher& catalog,
+               const ManifestPublisher& manifest, std::function<bool()> is_confirmed);
 
   // Empty unless it owes one since a restore.
   std::string waiting_for() const { return is_after_restore_ ? waiting_for_ : ""; }
+
+  bool awaits_order() const {
+    return disk_check_.owes_roll_call() && restore_in_doubt_.has_value();
+  }
+  void take_order() { trusted_restore_ = std::exchange(restore_in_doubt_, {}); }
+  // The start has dealt with that restore, so it needs no second order.
+  void trust_after(uint64_t restore) { trusted_restore_ = restore; }
 
  private:
   Task<> run();
@@ -34,11 +44,14 @@ class HostRollCall {
   const Journal& journal_;
   DiskCheck& disk_check_;
   PoolLinks& links_;
+  ProgressRecorder& progress_;
   const CatalogPublisher& catalog_;
   const ManifestPublisher& manifest_;
   const std::function<bool()> is_confirmed_;
   std::map<PoolNodeId, uint64_t> heard_in_;  // The era in which each has accepted this epoch.
   bool is_after_restore_ = false;
+  std::optional<uint64_t> restore_in_doubt_;
+  std::optional<uint64_t> trusted_restore_;
   std::string waiting_for_;
   Scope scope_;
 };

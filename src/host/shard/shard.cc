@@ -28,9 +28,9 @@ namespace tierswap {
 namespace {
 
 constexpr auto kCostOfTrust =
-    "If this disk was restored from a copy, or a daemon runs on another copy of it, now or before "
-    "this one is in reach again, guests will read stale pages without any error. Otherwise "
-    "nothing is lost.";
+    "If this disk was restored from a copy, or the host has since run on another disk or machine, "
+    "or does so before this one is in reach again, guests will read stale pages without any "
+    "error. Otherwise nothing is lost.";
 constexpr auto kCostOfTrustingAnotherHistory =
     "Writes that were never answered may appear or vanish, though guests have read or freed those "
     "pages since. Nothing else is lost. To avoid that, start the host on the other copy instead.";
@@ -128,6 +128,7 @@ struct Shard::Parts {
   bool is_found_old = false;     // It lacks a change, though its counter has passed that.
   bool is_mixed = false;         // See StartState.
   bool is_known_to_pool = false;
+  bool has_new_incarnation = false;  // No rollback marker has vouched for this start.
   bool is_stepping_down = false;
   Scope scope;
 
@@ -423,6 +424,7 @@ Task<Epoch> Shard::Parts::begin_epoch() {
   // of one epoch for the same, so each incarnation counts its boots from a random point.
   const CommitCounter former = journal.counter();
   const bool is_new = former.incarnation != verdict.incarnation;
+  has_new_incarnation = is_new;
   const uint32_t last_boot =
       is_new ? machine.loop.random() % INT32_MAX : index.start_state().boot();
   pb::HostChange change;
@@ -608,8 +610,13 @@ Task<> Shard::Parts::join_pool() {
 // when no pool node could tell the former machine. So it is fenced again.
 Task<> Shard::Parts::outlast_former_machine() {
   if (!disk_check.follows_another_machine) co_return;
-  wait.set("etcd, to fence its former machine");
+  wait.set("a majority of the pool nodes, to fence its former machine");
   Retry retry(machine.loop, tuning::kRecoveryRetry);
+  // Unlike a fence, a counter of this run comes back to a node that loses it.
+  while (!links->all().empty() && !wait.is_applied(pb::TRUST_DISK) &&
+         !co_await progress->record_in_pool(machine.loop.now() + tuning::kMaxRecoveryCallTimeout))
+    co_await retry.wait();
+  wait.set("etcd, to fence its former machine");
   while (is_stepping_down || (unconfirmed && !unconfirmed->registry)) co_await retry.wait();
   co_await disk_check.confirm(/*insist=*/true);
   wait.set("the lease of its former machine to run out, which takes 33 s");
@@ -664,8 +671,9 @@ void Shard::Parts::serve() {
       pool->catalog, *manifest, *progress,
       Admission::Callbacks{std::bind_front(&Parts::open_vm, this), callbacks.on_close});
   earlier_guests.reset();
-  roll_call.emplace(loop, journal, disk_check, *links, pool->catalog, *manifest,
+  roll_call.emplace(loop, journal, disk_check, *links, *progress, pool->catalog, *manifest,
                     [this] { return !unconfirmed && !is_stepping_down; });
+  if (has_new_incarnation && checked_after) roll_call->trust_after(*checked_after);
 }
 
 std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
@@ -805,17 +813,26 @@ pb::ShardStatus Shard::status() const {
   status.set_lacks_third_record(parts.pool->catalog.lacks_third_record());
   status.set_roll_call_waits_for(parts.roll_call->waiting_for());
   status.set_joins_no_pool(!parts.options.has_pool && parts.links->all().empty());
-  if (parts.lease.is_awaited()) {
+  if (parts.roll_call->awaits_order()) {
+    status.set_waiting_for(parts.roll_call->waiting_for());
+  } else if (parts.lease.is_awaited()) {
     status.set_awaits_lease(true);
     status.set_waiting_for(
         "etcd or a majority of the pool nodes, to serve new clients of swap disks");
-    status.set_remedy(pb::TRUST_DISK);
-    status.set_cost_of_remedy(kCostOfTrust);
+  } else {
+    return status;
   }
+  status.set_remedy(pb::TRUST_DISK);
+  status.set_cost_of_remedy(kCostOfTrust);
   return status;
 }
 
 Result<> Shard::override_start(pb::Remedy remedy, const std::optional<std::string>& seen_cost) {
+  if (remedy == pb::TRUST_DISK && parts_->roll_call && parts_->roll_call->awaits_order()) {
+    spdlog::warn("an operator vouches for this host after the restore of etcd");
+    parts_->roll_call->take_order();
+    return {};
+  }
   if (remedy == pb::TRUST_DISK && parts_->lease.is_awaited()) {
     spdlog::warn("an operator lets swap disks take new clients without a lease");
     parts_->lease.waive();

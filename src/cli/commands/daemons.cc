@@ -23,7 +23,8 @@ const Command kDaemons([](CLI::App& program) {
   host.add_flag(
       "--take-over", *take_over,
       "Move the host to this machine. Its local pages that this disk lacks are given up. "
-      "If its other daemon still runs, clients that stay connected there can read old pages");
+      "If its other daemon still runs, clients that stay connected there can read old pages. "
+      "Without a pool, so can new ones if etcd goes back, unless that disk is wiped");
   define_host_add(host).group("Subcommands");
   define_host_ls(host).group("Subcommands");
   define_host_set(host).group("Subcommands");

@@ -33,6 +33,19 @@ And a daemon that was merely cut off served any new client for ever, whatever ha
 - **etcd was fenced only before the pool.** If it is restored in between, no pool node can tell the old daemon, whose roll call then passes. That showed while writing the model.
 - The simulator first made every read of a swap disk wait for the lease. Scripts that check that an unrecorded page is *not* answered would then have passed for the wrong reason. Only its guests wait now.
 
+## What an independent attack found
+
+Both finds need a restore of etcd, which the model has. The code did less than the model.
+
+- **A pool node that had lost the successor's fence still counted.** A node takes its fences back from etcd at a reboot, and a restored etcd has none to give. For the lease only a node that knew of its loss was left out,
+  not one on an old disk that its peers had yet to expose. For writes and for the roll call neither was. With one node that had missed the successor, that made a majority of three, and both daemons acknowledged writes.
+  Now a node that has rebooted or lost data is part of no majority until it has copied the counters from half of the pool, and a successor records a counter of its own run on a majority before its wait.
+  etcd stands in meanwhile. The finer rule, to doubt a node only for hosts whose record in etcd is from an earlier era, would keep a little more service with etcd down as well. It was not built.
+- **A host without a pool had an empty roll call,** after which the restored etcd renewed the replaced machine's lease. It has nobody to hear, so it now waits for `trust-disk`.
+  That does not cover a cold start on old disks, which looks like any power cut, and an order after each of those is too much. So the order to take over states this risk, and says to wipe the former machine's disk.
+
+`lab/sim/run/rivals_test.cc` has the attacker's scripts.
+
 ## Cost
 
 From the kill of a daemon to the first page, on processes, as medians of seven restarts in each of two alternating runs. The machine's load was about 200, so only the order of magnitude counts.
@@ -49,6 +62,7 @@ The first read waits for the restart's first write to etcd or to the pool. The l
 - A machine is known by its `/etc/machine-id`, host name and runtime folder. A change of one across a reboot, or of the runtime folder at any time, now counts as a move: it needs the order, and takes 33 s.
   Nothing tells it from a clone. A machine that boots from the network needs a fixed id.
 - Two machines that agree in all three count as one, so neither the order nor the wait applies between them.
+- While too few pool nodes run to confirm one that has rebooted, as with one of three down, swap disks need etcd. After a cold start or a restore of etcd they then wait for the absent node, or for `pool rm`.
 - A daemon of 0.1.0 has no lease. It must be stopped before its host moves.
 
 Every start on another machine is refused without the order now. So the lists of former machines, in etcd and in the manifest, decide little more than which message is shown.

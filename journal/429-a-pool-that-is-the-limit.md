@@ -17,3 +17,18 @@ saturated at little more than one core.
 
 The report gains `pool_cpu_seconds`, and `busiest_pool_thread`, which is read from `/proc` so that it needs nothing of the daemon.
 `workloads/overload.toml` floods a pool of two cores from 36 hosts.
+
+## What it shows
+
+Two runs of `tierswap bench workloads/overload.toml` at 6811bd37, on an idle 32-core AMD EPYC VM. That is 0.1.0 with fixes, and no work on speed. No page was wrong or lost.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Swap-outs refused, with no fault and room in the pool | 234 | 334 |
+| Swap-out p99; longest | 12.2 s; 19.2 s | 12.6 s; 19.8 s |
+| Longest wait of a guest | 3.0 s | 2.9 s |
+| Stall of the flooding guests; the part that is waiting for room | 73%; 71% | 73%; 70% |
+| Stall of the bystanders | 0.33% | 0.27% |
+| The pool's CPU in 36 s; its busiest thread | 57 s; 22% | 56 s; 24% |
+
+The busiest thread is low here because all the threads of four nodes share two cores.

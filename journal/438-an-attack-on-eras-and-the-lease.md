@@ -24,13 +24,14 @@ Three of the six need a host without a pool, which the random simulations never 
 - **The lost fence.** Pools of two to five nodes; an empty or old disk, with or without a reboot; a restore or a cold start; the replaced daemon running, restarted or rebooted; two nodes joining; a second reboot of the node. None of 504 runs gave a stale page or an acknowledgement.
 - **The lagging member.** 18 runs of 18 passed.
 - **Without a pool,** a cold start on old disks still lets a replaced machine serve. A cold start cannot wait for an order, so `--take-over` now states that risk.
+- The mends of the third, fourth and fifth finds came after the review, and were not attacked.
 
 ## What held
 
 | Tried | Runs |
 |---|---|
 | A kill, a power cut, a lost disk or a restore at every 3 ms of a take-over. The successor never served within the former lease, and without a restore it needed no further order | 780 |
-| The successor loses the pool at every 2 ms of its start, etcd is restored, and the first machine starts again without `--take-over` | 240 |
+| The successor loses the pool at every 2 ms of its start, etcd is restored, and the first machine starts again without `--take-over`. Runs in which either merely waits are counted too | 240 |
 | A pool node loses the fence without any restore, and loses etcd at each moment of its start | 288 |
 | Two nodes join on the replaced machine's side of a partition | 4 |
 | A general power cut long after a restore, with and without the host's disk | 8 |

@@ -36,7 +36,7 @@ live-programs: $(BUILD)/build.ninja
 test: test-programs
 	@BUILD=$(BUILD) tools/run-tests $(ONLY)
 
-# Also the slow searches.
+# Also the jobs that are too slow for every change.
 test-all: test-programs
 	@BUILD=$(BUILD) tools/run-tests --all $(ONLY)
 

@@ -225,11 +225,15 @@ Task<> DiskCheck::confirm(bool insist) {
 
 Task<bool> DiskCheck::publish_for_pool(CommitCounter counter) {
   wanted_for_pool_ = counter;
-  co_return co_await publish_counter() && !owes_roll_call() && recorded_ >= counter;
+  co_return co_await publish_counter() && registry_counts() && recorded_ >= counter;
+}
+
+bool DiskCheck::registry_counts() const {
+  return host_named(name_) ? is_of_era(roll_call_, era_) : !is_restored_since(roll_call_, era_);
 }
 
 bool DiskCheck::owes_roll_call() const {
-  return host_named(name_) ? !is_of_era(roll_call_, era_) : is_restored_since(roll_call_, era_);
+  return !registry_counts() || is_restored_since(roll_call_, era_);
 }
 
 Task<pb::Era> DiskCheck::until_roll_call_is_owed() {
@@ -238,7 +242,7 @@ Task<pb::Era> DiskCheck::until_roll_call_is_owed() {
 }
 
 Task<bool> DiskCheck::publish_roll_call(pb::RollCall note) {
-  co_return co_await publish_counter(std::move(note)) && !owes_roll_call();
+  co_return co_await publish_counter(std::move(note)) && registry_counts();
 }
 
 void DiskCheck::leave_for_pool(pb::DiskRecord& record) {
@@ -329,9 +333,8 @@ Task<bool> DiskCheck::publish_counter(std::optional<pb::RollCall> note, int retr
   if (!era) co_return false;
   era_ = std::move(*era);
   roll_call_ = desired.roll_call();
-  if (owes_roll_call()) {
-    era_read_.notify();
-  } else {
+  if (owes_roll_call()) era_read_.notify();
+  if (registry_counts()) {
     recorded_ = std::max(recorded_, disk);
     on_accepted(asked_at);
   }

@@ -12,7 +12,7 @@
 // A host signs its record, and neither believes nor replaces one that it cannot verify.
 //
 // Each publication is followed by a read of the era (era.h). It records the counter, and renews
-// a lease, only if the node owes no roll call then.
+// a lease, only if the node has heard the pool in that era.
 #pragma once
 
 #include "format/plain.h"
@@ -95,7 +95,7 @@ class DiskCheck {
   Task<bool> publish_for_pool(CommitCounter counter);
   // The highest counter that this process has seen the registry hold.
   CommitCounter published() const { return published_; }
-  // The highest that it has published while it owed no roll call.
+  // The highest that it has published in an era in which it had heard the pool.
   CommitCounter recorded() const { return recorded_; }
   // A new incarnation will be above this one, even if the registry has forgotten issuing it.
   void note_issued(uint32_t incarnation) { known_issued_ = incarnation; }
@@ -116,6 +116,7 @@ class DiskCheck {
   std::optional<uint64_t> issued_in() const { return issued_in_; }
 
  private:
+  bool registry_counts() const;
   CommitCounter own_counter() const;
   bool ran_elsewhere(CommitCounter counter) const;
   bool was_replaced() const;

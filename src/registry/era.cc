@@ -13,10 +13,11 @@ pb::Era next_era(const pb::Era& last, EraCause cause, uint64_t random) {
   return era;
 }
 
-pb::RollCall roll_call_in(const pb::Era& era, pb::RollCall last) {
-  last.set_era(era.id());
-  last.set_restore(era.restore());
-  return last;
+pb::RollCall roll_call_in(const pb::Era& era) {
+  pb::RollCall note;
+  note.set_era(era.id());
+  note.set_restore(era.restore());
+  return note;
 }
 
 }  // namespace tierswap

@@ -33,6 +33,6 @@ inline bool is_restored_since(const pb::RollCall& last, const pb::Era& era) {
 }
 
 // What a node notes once it has heard the pool in that era.
-pb::RollCall roll_call_in(const pb::Era& era, pb::RollCall last = {});
+pb::RollCall roll_call_in(const pb::Era& era);
 
 }  // namespace tierswap

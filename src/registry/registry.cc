@@ -626,6 +626,15 @@ Task<Result<>> Registry::update_disk(std::string name,
   return update_record(etcd_, "disks/" + name, std::move(change));
 }
 
+Task<Result<>> Registry::put_new_host(uint32_t host) {
+  const Result<pb::Era> now = co_await era();
+  if (!now) co_return fail(now);
+  if (now->restore() == 0 || now->is_new_cluster()) co_return {};
+  pb::DiskRecord record;
+  *record.mutable_roll_call() = roll_call_in(*now);
+  co_return co_await swap_disk(host_name(host), {}, record);
+}
+
 Task<Result<>> Registry::put_reservation(OwnerId owner, uint64_t bytes) {
   return update_disk(host_name(owner),
                      [bytes](pb::DiskRecord& record) { record.set_reservation_bytes(bytes); });

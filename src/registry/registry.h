@@ -133,6 +133,8 @@ class Registry {
   // An absent record reads as all zeros.
   Task<Result<pb::DiskRecord>> disk(std::string name);
   Task<Result<std::map<std::string, pb::DiskRecord>>> disks();
+  // For an operator who adds a host: no restore of etcd can have forgotten anything of it.
+  Task<Result<>> put_new_host(uint32_t host);
   Task<Result<>> put_reservation(OwnerId owner, uint64_t bytes);  // Into its disk's record.
   Task<Result<>> swap_disk(std::string name, pb::DiskRecord expected, pb::DiskRecord desired);
   Task<Result<>> update_disk(std::string name, std::function<void(pb::DiskRecord&)> change);

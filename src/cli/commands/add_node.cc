@@ -4,6 +4,7 @@
 
 #include "cli/cluster/init_options.h"
 #include "cli/cluster/local_layout.h"
+#include "registry/registry.h"
 
 namespace tierswap {
 namespace {
@@ -35,6 +36,14 @@ PoolNodeConfig next_pool_node(const ClusterFolder& folder, const AdminConfig& ad
   return node;
 }
 
+// Without a pool to ask, a new host could not tell itself from one that a restored etcd has
+// forgotten. If etcd is down, the host asks for an order instead.
+void tell_etcd_of_new_host(const AdminConfig& admin, uint32_t id) {
+  LinuxLoop loop;
+  const auto etcd = EtcdGateway::make(loop, admin.etcd_options());
+  if (etcd) std::ignore = loop.run(Registry(**etcd).put_new_host(id));
+}
+
 Result<> add(const Role& role, auto next_node, const Options& options) {
   const ClusterFolder folder(options.cluster);
   const Result<Fd> locked = folder.lock();
@@ -53,6 +62,8 @@ Result<> add(const Role& role, auto next_node, const Options& options) {
   if (!draft) return fail(draft);
   draft->add(node);
   if (Result<> written = draft->write(); !written) return written;
+  if (role.name == kHostRole.name && admin->pool_nodes.empty())
+    tell_etcd_of_new_host(*admin, node.id);
 
   const std::string file = folder.config_file(role, node.id);
   fmt::print("{}\n", file);

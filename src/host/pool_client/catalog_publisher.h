@@ -47,7 +47,6 @@ class CatalogPublisher {
   // Nodes may take segments all the same.
   bool is_failing() const { return failures_in_a_row_ > 0 && !is_only_late(); }
   bool has_published() const { return acknowledged_ > 0; }
-  Serial acknowledged() const { return {links_.epoch(), acknowledged_}; }  // The last.
   // Whether a segment that the table lacks, or has as empty, may be deleted. After a recovery none
   // may, until a change is recorded: the disk that was taken for lost may point into it.
   bool may_delete() const { return has_published() && !spares_lost_disk_; }

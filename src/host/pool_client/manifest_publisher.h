@@ -18,7 +18,6 @@ class ManifestPublisher {
 
   // Returns the manifest's number, which is the last one's if it says the same.
   uint64_t publish(pb::Manifest manifest);
-  Serial latest() const { return {links_.epoch(), made_}; }
   // Whether a majority of the members has stored that one, or a later one. A cluster without a pool
   // needs none.
   bool is_stored(uint64_t number) const { return stored_ >= number; }

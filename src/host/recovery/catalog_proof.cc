@@ -115,14 +115,4 @@ std::vector<PoolNodeId> silent_nodes(const std::vector<NodeEvidence>& nodes) {
   return silent;
 }
 
-size_t count_changed_nodes(const std::vector<NodeEvidence>& nodes, const pb::Catalog& catalog,
-                           const pb::Era& era) {
-  return std::ranges::count_if(nodes, [&](const NodeEvidence& node) {
-    const uint32_t known = incarnation_known_to(catalog, node.id);
-    if (node.is_retired) return known != kRetiredIncarnation;
-    return !node.reply || node.reply->incarnation() != known ||
-           node.record.issued_in() == era.restore();
-  });
-}
-
 }  // namespace tierswap

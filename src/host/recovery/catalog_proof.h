@@ -41,10 +41,4 @@ CatalogProof prove_catalog(const std::vector<NodeEvidence>& answers, Serial floo
 // The nodes that are not retired, and have not answered or are catching up.
 std::vector<PoolNodeId> silent_nodes(const std::vector<NodeEvidence>& nodes);
 
-// That proof rests on what etcd knows of the nodes' disks. After a restore, any node may have lost
-// a later catalog unnoticed, unless it still runs in the incarnation that this one names. So this
-// counts the others. One that the restored etcd has issued may only seem to be the same.
-size_t count_changed_nodes(const std::vector<NodeEvidence>& nodes, const pb::Catalog& catalog,
-                           const pb::Era& era);
-
 }  // namespace tierswap

@@ -78,12 +78,13 @@ std::vector<PoolNodeId> DiskEvidence::unheard() const {
   return absent.empty() ? catching_up : absent;
 }
 
-bool DiskEvidence::may_have_forgotten() const {
+bool DiskEvidence::may_have_forgotten(uint64_t confirmed_after) const {
   const bool is_new_host = std::max(disk_, furthest_) == CommitCounter{};
   if (is_new_host && era_.is_new_cluster()) return false;
   // A disk that lacks a known change is old, whatever else was forgotten.
+  const bool looks_current = disk_ != CommitCounter{} && disk_ >= furthest_.last_change();
   return is_restored_since(roll_call_, era_) ||
-         (disk_ >= furthest_.last_change() && disk_ < decode(roll_call_.counter()));
+         (looks_current && confirmed_after != era_.restore());
 }
 
 std::vector<CommitCounter> DiskEvidence::changes() const {

@@ -46,7 +46,8 @@ class DiskEvidence {
   std::vector<PoolNodeId> unheard() const;
   const pb::Era& era() const { return era_; }
   // Whether a restore may have taken the evidence against this disk; see host/recovery/roll_call.h.
-  bool may_have_forgotten() const;
+  // The argument is the disk's own StartState.confirmed_after.
+  bool may_have_forgotten(uint64_t confirmed_after) const;
   // While nobody knows this host: a node that must have been added, and that nobody names. It may
   // have this host's pages, so no answers are enough without it.
   std::optional<PoolNodeId> unlisted_node() const;

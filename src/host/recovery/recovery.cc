@@ -287,8 +287,7 @@ Task<pb::Catalog> Recovery::find_catalog(bool has_vms) {
       wait_.set("the pool to answer and catch up, " + purpose());
       continue;
     }
-    if (const auto silent = silent_nodes(*nodes);
-        !silent.empty() && !has_index_ && is_restored_since(roll_call_, era_)) {
+    if (const auto silent = silent_nodes(*nodes); !silent.empty() && !has_index_ && is_restored_) {
       wait_.set(node_names(silent) + " to answer and catch up, since etcd was restored");
       continue;
     }
@@ -304,8 +303,8 @@ Task<pb::Catalog> Recovery::find_catalog(bool has_vms) {
     const bool has_segments = std::ranges::any_of(
         *nodes, [](const NodeEvidence& it) { return it.reply && it.reply->has_segments(); });
     const bool is_proved = proof.verdict == CatalogProof::Verdict::newest && !is_mixed;
-    const bool is_in_doubt = (has_vms || has_segments || !manifest_.vms().empty()) &&
-                             may_rest_on_forgotten_records(*nodes, proof.highest);
+    // A restored etcd may have had the only record of a later catalog, a removal or a refusal.
+    const bool is_in_doubt = is_restored_ && (has_vms || has_segments || !manifest_.vms().empty());
     if ((is_proved && !is_in_doubt) || wait_.take(pb::TRUST_CATALOG)) {
       for (const auto& [name, record] : *refusals) {
         for (const RefusalEntry& entry : omitted_slots(record, proof.highest))
@@ -320,34 +319,25 @@ Task<pb::Catalog> Recovery::find_catalog(bool has_vms) {
     }
     rare_path<"recovery: the newest catalog may be gone">();
     if (take_order_to_discard() || (!has_segments && !is_in_doubt)) co_return pb::Catalog();
-    wait_for_order(proof, is_proved, is_in_doubt);
+    wait_for_order(proof, is_proved);
   }
 }
 
-// A catalog is on two nodes and a manifest on at least two, so one changed node loses neither. A
-// node that has drained counts as changed, since the restored etcd may have let it run again.
-bool Recovery::may_rest_on_forgotten_records(const std::vector<NodeEvidence>& nodes,
-                                             const pb::Catalog& catalog) const {
-  if (!is_restored_since(roll_call_, era_)) return manifest_number_ < decode(roll_call_.manifest());
-  const size_t drained = std::ranges::count_if(index_.members().members(), [](const auto& it) {
-    return it.state() == pb::PoolMember::LEFT && !it.retired();
-  });
-  return nodes.size() < 2 || count_changed_nodes(nodes, catalog, era_) + drained >= 2;
-}
-
 // The status names first the order that is more likely to be right.
-void Recovery::wait_for_order(const CatalogProof& proof, bool is_proved, bool are_vms_in_doubt) {
+void Recovery::wait_for_order(const CatalogProof& proof, bool is_proved) {
   const std::string size = size_of_pages(proof.highest.segments());
-  const char* about_vms =
-      are_vms_in_doubt ? " VMs that were removed may come back, and new ones may be missing." : "";
+  const char* forgotten = is_restored_
+                              ? " A page whose overwrite was refused may be lost. VMs that were "
+                                "removed may come back, and new ones may be missing."
+                              : "";
   const std::string cost_of_trust = fmt::format(
       "The {} of pool pages in the newest list that survives come back, and any others are "
       "deleted. If a newer list was lost, guests will read stale pages without any error.{}",
-      size, about_vms);
+      size, forgotten);
   const std::string cost_of_discarding = fmt::format(
       "All of its pages in the pool are deleted ({} by the newest list that survives), and read as "
       "errors until they are written again.{}",
-      size, about_vms);
+      size, forgotten);
   if (is_proved) {
     wait_.set(
         "an operator: it has lost its disk, and since etcd was restored, nothing shows that the "
@@ -388,13 +378,11 @@ Task<std::optional<std::vector<NodeEvidence>>> Recovery::poll_nodes() {
   }
   const auto era = co_await registry_.era();
   if (!era) co_return std::nullopt;
-  era_ = *era;
 
   // A registry that has gone back in time may lack members that this host or other members
   // remember.
   std::map<uint32_t, NodeEvidence> by_id;
-  roll_call_ = own_record->roll_call();
-  floor_ = std::max(floor_, decode(roll_call_.catalog()));
+  is_restored_ = is_restored_since(own_record->roll_call(), *era);
   for (const uint32_t known : own_record->pool_members()) by_id.try_emplace(known);
   for (size_t i = 0; i < asked.size(); ++i) {
     NodeEvidence& node = by_id[asked[i]->member.id()];

@@ -45,9 +45,7 @@ class Recovery {
   void note_manifest(const pb::SealedManifest& sealed);
   Task<pb::Catalog> find_vms_and_catalog(std::vector<pb::VmSpec>& vms);
   Task<pb::Catalog> find_catalog(bool has_vms);
-  bool may_rest_on_forgotten_records(const std::vector<NodeEvidence>& nodes,
-                                     const pb::Catalog& catalog) const;
-  void wait_for_order(const CatalogProof& proof, bool is_proved, bool are_vms_in_doubt);
+  void wait_for_order(const CatalogProof& proof, bool is_proved);
   Task<std::optional<std::vector<NodeEvidence>>> poll_nodes();
   bool is_credible(PoolNodeId node, const pb::Reply& reply) const;
   Task<bool> read_other_parts(const std::vector<NodeEvidence>& nodes, pb::Catalog& catalog);
@@ -83,8 +81,7 @@ class Recovery {
   bool has_discarded_ = false;
   bool has_index_ = false;  // In find_moved_pages().
   bool is_catalog_proved_ = true;
-  pb::Era era_;  // These two as of the last poll.
-  pb::RollCall roll_call_;
+  bool is_restored_ = false;  // Since this host's last roll call, as of the last poll.
   Serial floor_;
   Serial manifest_number_;
   pb::Manifest manifest_;                 // The highest that a node has shown.

@@ -6,18 +6,13 @@
 
 namespace tierswap {
 
-HostRollCall::HostRollCall(Loop& loop, const Journal& journal, DiskCheck& disk_check,
-                           PoolLinks& links, ProgressRecorder& progress,
-                           const CatalogPublisher& catalog, const ManifestPublisher& manifest,
-                           std::function<bool()> is_confirmed)
+HostRollCall::HostRollCall(Loop& loop, DiskCheck& disk_check, PoolLinks& links,
+                           ProgressRecorder& progress, Host host)
     : loop_(loop),
-      journal_(journal),
       disk_check_(disk_check),
       links_(links),
       progress_(progress),
-      catalog_(catalog),
-      manifest_(manifest),
-      is_confirmed_(std::move(is_confirmed)) {
+      host_(std::move(host)) {
   scope_.spawn(run());
 }
 
@@ -33,10 +28,9 @@ Task<> HostRollCall::run() {
 
 // Returns what it still waits for.
 Task<std::string> HostRollCall::try_to_finish(pb::Era era) {
-  pb::RollCall note = roll_call_in(era, disk_check_.last_roll_call());
-  if (!is_confirmed_()) co_return "a majority of the pool nodes, to confirm its disk";
+  if (!host_.is_confirmed()) co_return "a majority of the pool nodes, to confirm its disk";
   if (!co_await links_.refresh()) co_return "etcd";
-  const bool has_pool = !manifest_.is_without_pool();
+  const bool has_pool = host_.has_pool();
   if (has_pool) {
     const std::vector<PoolNodeId> unheard = co_await call_pool(era.id());
     if (links_.all().empty()) co_return "the pool nodes to start";
@@ -53,17 +47,17 @@ Task<std::string> HostRollCall::try_to_finish(pb::Era era) {
   if (has_pool && is_after_restore_) {
     if (std::string awaited = co_await await_roll_calls_of_pool(era); !awaited.empty())
       co_return awaited;
-    if (!catalog_.has_published() || !manifest_.is_stored(manifest_.latest().count))
-      co_return "the pool to store its lists of pages and VMs";
-    *note.mutable_catalog() = encode(catalog_.acknowledged());
-    if (manifest_.latest().count > 0) *note.mutable_manifest() = encode(manifest_.latest());
   }
   if (is_after_restore_) {
+    // It has heard the pool, so etcd may record its counter, which the rest needs.
+    pb::RollCall heard = disk_check_.last_roll_call();
+    heard.set_era(era.id());
+    if (!co_await disk_check_.publish_roll_call(heard)) co_return "etcd";
+    if (std::string awaited = co_await host_.record_again(era.restore()); !awaited.empty())
+      co_return awaited;
     rare_path<"host: a roll call after a restore">();
-    const CommitCounter disk = journal_.counter();
-    *note.mutable_counter() = encode(CommitCounter{disk.incarnation, disk.commits});
   }
-  co_return co_await disk_check_.publish_roll_call(std::move(note)) ? "" : "etcd";
+  co_return co_await disk_check_.publish_roll_call(roll_call_in(era)) ? "" : "etcd";
 }
 
 Task<std::string> HostRollCall::await_roll_calls_of_pool(pb::Era era) {

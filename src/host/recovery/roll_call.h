@@ -4,14 +4,12 @@
 // So in any new era, etcd alone records nothing until a majority has accepted this daemon's epoch.
 //
 // After a restore the shard hears every pool node instead, once each has had its own roll call. It
-// then notes how far its disk, its catalog and its manifest have come. That stands in for all that
-// etcd has forgotten of this host: only something older than the note is still in doubt.
+// then writes again all that etcd may have forgotten of it, and notes the restore on its disk. From
+// then on only a disk without that note is still in doubt.
 //
 // A host without a pool has nobody to hear. After a restore it waits for an operator's order.
 #pragma once
 
-#include "host/pool_client/catalog_publisher.h"
-#include "host/pool_client/manifest_publisher.h"
 #include "host/pool_client/progress_recorder.h"
 #include "registry/disk_check.h"
 
@@ -19,10 +17,15 @@ namespace tierswap {
 
 class HostRollCall {
  public:
-  // `is_confirmed` says whether etcd and a majority of the pool have found the disk current.
-  HostRollCall(Loop& loop, const Journal& journal, DiskCheck& disk_check, PoolLinks& links,
-               ProgressRecorder& progress, const CatalogPublisher& catalog,
-               const ManifestPublisher& manifest, std::function<bool()> is_confirmed);
+  struct Host {
+    std::function<bool()> is_confirmed;  // etcd and a majority of the pool found its disk current.
+    std::function<bool()> has_pool;
+    // Makes up for what that restore has taken. Returns what it still waits for, if anything.
+    std::function<Task<std::string>(uint64_t restore)> record_again;
+  };
+
+  HostRollCall(Loop& loop, DiskCheck& disk_check, PoolLinks& links, ProgressRecorder& progress,
+               Host host);
 
   // Empty unless it owes one since a restore.
   std::string waiting_for() const { return is_after_restore_ ? waiting_for_ : ""; }
@@ -41,13 +44,10 @@ class HostRollCall {
   Task<std::vector<PoolNodeId>> call_pool(uint64_t era);
 
   Loop& loop_;
-  const Journal& journal_;
   DiskCheck& disk_check_;
   PoolLinks& links_;
   ProgressRecorder& progress_;
-  const CatalogPublisher& catalog_;
-  const ManifestPublisher& manifest_;
-  const std::function<bool()> is_confirmed_;
+  const Host host_;
   std::map<PoolNodeId, uint64_t> heard_in_;  // The era in which each has accepted this epoch.
   bool is_after_restore_ = false;
   std::optional<uint64_t> restore_in_doubt_;

@@ -127,6 +127,7 @@ struct Shard::Parts {
   RunId run = RunId::confirmed;  // As it began.
   bool is_found_old = false;     // It lacks a change, though its counter has passed that.
   bool is_mixed = false;         // See StartState.
+  uint64_t confirmed_after = 0;  // Likewise.
   bool is_known_to_pool = false;
   bool has_new_incarnation = false;  // No rollback marker has vouched for this start.
   bool is_stepping_down = false;
@@ -156,6 +157,7 @@ struct Shard::Parts {
   Task<> publish_first_manifest();
   Task<bool> unless_trusted(std::string what, Task<> work);
   void serve();
+  Task<std::string> record_again(uint64_t restore);
   std::unique_ptr<Vm> open_vm(VmState& state);
   CommitCounter counter_for_pool() const;
   Task<> step_down(Epoch superseded_by, bool is_disk_old);
@@ -208,7 +210,8 @@ Task<Result<>> Shard::Parts::gather_evidence() {
       if (!std::exchange(has_warned, true)) {
         spdlog::warn("this disk is old or empty; if it is the wrong one, stop this daemon now");
       }
-      if (evidence.may_have_forgotten() && !evidence.unheard().empty()) {
+      if (evidence.may_have_forgotten(index.start_state().confirmed_after()) &&
+          !evidence.unheard().empty()) {
         wait.set(absent_since_restore(evidence));
         continue;
       }
@@ -261,7 +264,7 @@ Task<Result<>> Shard::Parts::gather_evidence() {
 // For a disk that nothing has shown to be old. A restored etcd may have had the only record of a
 // later commit, so the pool can prove such a disk old, but never current.
 bool Shard::Parts::may_start_after_restore(const DiskEvidence& evidence) {
-  if (!evidence.may_have_forgotten()) return true;
+  if (!evidence.may_have_forgotten(index.start_state().confirmed_after())) return true;
   const bool is_blank = journal.counter() == CommitCounter{};
   if (!evidence.unheard().empty()) {
     wait.set(absent_since_restore(evidence), is_blank ? pb::NO_REMEDY : pb::TRUST_DISK,
@@ -434,6 +437,8 @@ Task<Epoch> Shard::Parts::begin_epoch() {
   pb::HostChange::StartState& start_state = *change.mutable_start_state();
   start_state.set_boot(last_boot + 1);
   start_state.set_recovering(recovering);
+  confirmed_after = disk_check.issued_in().value_or(index.start_state().confirmed_after());
+  start_state.set_confirmed_after(confirmed_after);
   start_state.set_follows_another_machine(disk_check.follows_another_machine);
   const pb::HostChange::StartState& earlier = index.start_state();
   start_state.set_is_stand_in(recovering || index_writer.is_stand_in());
@@ -671,9 +676,22 @@ void Shard::Parts::serve() {
       pool->catalog, *manifest, *progress,
       Admission::Callbacks{std::bind_front(&Parts::open_vm, this), callbacks.on_close});
   earlier_guests.reset();
-  roll_call.emplace(loop, journal, disk_check, *links, *progress, pool->catalog, *manifest,
-                    [this] { return !unconfirmed && !is_stepping_down; });
+  roll_call.emplace(loop, disk_check, *links, *progress,
+                    HostRollCall::Host{[this] { return !unconfirmed && !is_stepping_down; },
+                                       [this] { return !manifest->is_without_pool(); },
+                                       std::bind_front(&Parts::record_again, this)});
   if (has_new_incarnation && checked_after) roll_call->trust_after(*checked_after);
+}
+
+Task<std::string> Shard::Parts::record_again(uint64_t restore) {
+  // It has a new third record, and lists the pages whose overwrites were refused.
+  if (links->all().size() >= 2 &&
+      !co_await pool->catalog.publish(machine.loop.now() + tuning::kStartRecordTimeout))
+    co_return "two pool nodes, to record what it has in the pool";
+  if (!co_await admission->sync_now() || is_stepping_down) co_return "etcd, to record its VMs";
+  confirmed_after = restore;
+  co_await record_start_state({});
+  co_return "";
 }
 
 std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
@@ -712,6 +730,7 @@ Future<> Shard::Parts::record_start_state(pb::HostChange::StartState start_state
   start_state.set_boot(index.start_state().boot());
   start_state.set_is_stand_in(index.start_state().is_stand_in());
   start_state.set_recovered_in(index.start_state().recovered_in());
+  start_state.set_confirmed_after(confirmed_after);
   start_state.set_follows_another_machine(disk_check.follows_another_machine);
   *change.mutable_start_state() = start_state;
   index_writer.append(change);

@@ -102,7 +102,7 @@ std::string owed_roll_call(Cluster& cluster) {
       return server->name() + " owes a roll call: " + server->status().roll_call_waits_for();
   }
   for (Host& host : cluster.hosts) {
-    if (!is_of_era(last_of(host), era))
+    if (!is_of_era(last_of(host), era) || is_restored_since(last_of(host), era))
       return host.name() + " owes a roll call: " + host.shard().status().roll_call_waits_for();
   }
   return {};

@@ -53,6 +53,7 @@ class Host final : public Node {
   void on_request_while_starting(ByteView message);
 
   AllowedFailures allowed_failures;
+  bool may_lack_refusals = false;  // etcd has lost some that only it had, since the cluster healed.
   Time last_lacked_room = Time::min();
   uint64_t max_charged_journal_bytes = 0;  // So far. A log outlasts the VMs that made it long.
   std::map<std::string, Tenant> tenants;

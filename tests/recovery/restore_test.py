@@ -2,11 +2,12 @@
 
 import re
 import shutil
+import subprocess
 import time
 from typing import Any
 
 from tests.etcd.external_etcd_test import ClusterOnPlainEtcd
-from tests.harness.processes import wait_until
+from tests.harness.processes import TIERSWAP, wait_until
 from tests.recovery import host_start_test
 from tests.recovery.host_start_test import HOST, LOST
 
@@ -97,6 +98,8 @@ class DeniedPool(RestoreTest):
         self.cluster.restart(HOST)
         self.waits_for("only its config says that it has no pool")
         self.cluster.restart(*POOL)
+        self.waits_for("trust-catalog")
+        self.order("trust-catalog", "stale pages")
         self.assertGreaterEqual(self.versions().count(1), in_pool)
 
     def test_one_that_really_has_none_does_on_an_order(self) -> None:
@@ -109,6 +112,15 @@ class DeniedPool(RestoreTest):
         self.order("trust-disk", "has_pool")
         self.cluster.wait_healthy()
         self.cluster.add_vm("new", "1MiB")
+
+    def test_one_that_is_added_after_the_restore_needs_none(self) -> None:
+        self.start(256, pool_nodes=0)
+        self.cluster.command("etcd", "announce-restore")
+        config = self.cluster.command("host", "add").stdout.strip()
+        daemon = self.enterContext(subprocess.Popen([TIERSWAP, "host", "--config", config], stderr=subprocess.DEVNULL))
+        self.addCleanup(daemon.kill)
+        add = "vm", "add", "new", "--host=1", "--size=1MiB", "--quota=1MiB"
+        wait_until(lambda: self.cluster.command(*add, check=False).returncode == 0, lambda: self.cluster.command("status", check=False).stdout)
 
 
 class ExternalEtcd(RestoreTest):

@@ -155,16 +155,9 @@ static bool only_etcd_knows(Cluster& cluster, const Host& host) {
   return last_refusal != Serial{} && std::ranges::count_if(cluster.pool(), knows_refusal) < 2;
 }
 
-// If etcd lost a refusal that only it has, and the host its disk, every record of that refusal
-// would be destroyed, and its page an error. So this waits until the pool has those, and is not
-// played if that takes long.
 Task<> restore_etcd_beside_lost_disks(Cluster& cluster) {
   co_await wait_until_mid_operation(cluster, any_node(cluster));
-  const auto is_last_to_know = std::bind_front(only_etcd_knows, std::ref(cluster));
-  for (int looks = 1; std::ranges::any_of(cluster.hosts, is_last_to_know); ++looks) {
-    if (looks == 10) co_return;
-    co_await cluster.world.loop.sleep(300ms);
-  }
+  for (Host& host : cluster.hosts) host.may_lack_refusals |= only_etcd_knows(cluster, host);
   rare_path<"sim: etcd goes back beside lost disks">();
   co_await restore_etcd_now(cluster);
 }

@@ -3,9 +3,10 @@
 #include <gtest/gtest.h>
 
 #include "admin/removal.h"
-#include "host/recovery/catalog_proof.h"
 #include "sim/faults/faults.h"
 #include "sim/run/test_paired_host.h"
+#include "sim/run/test_rivals.h"
+#include "sim/run/test_script.h"
 
 namespace tierswap::sim {
 namespace {
@@ -104,6 +105,7 @@ TEST_F(RestoredEtcd, AnOldDiskIsNotTakenForCurrent) {
   // The operator empties it. That recovery cannot know of the write either.
   replace_disk(host, {});
   host.start();
+  order(pb::TRUST_CATALOG);
   heal();
   read_everything();
   replace_disk(host, old);
@@ -130,7 +132,7 @@ TEST_F(RestoredEtcd, NorIfTheRestoreComesAtAnyMomentOfItsStart) {
   }
 }
 
-TEST_F(RestoredEtcd, ALostHostDiskNeedsTheWholePoolButNoOrder) {
+TEST_F(RestoredEtcd, ALostHostDiskNeedsTheWholePoolAndThenAnOrder) {
   replace_disk(host, {});
   node(2).kill();
   world.etcd.restore(backup);
@@ -139,21 +141,82 @@ TEST_F(RestoredEtcd, ALostHostDiskNeedsTheWholePoolButNoOrder) {
   EXPECT_FALSE(host_serves());
   EXPECT_TRUE(host.waiting_for().starts_with("pool/2 to answer")) << host.waiting_for();
   node(2).start();
-  heal();
-  read_everything();
-}
-
-TEST_F(RestoredEtcd, ButAnOrderIfTwoPoolNodesHaveRebooted) {
-  replace_disk(host, {});
-  world.etcd.restore(backup);
-  for (const size_t i : {0, 1}) reboot(node(i));
-  host.start();
   EXPECT_FALSE(host_serves());
   EXPECT_EQ(host.remedy(), pb::TRUST_CATALOG);
   EXPECT_FALSE(host.shard().override_start(pb::TRUST_CATALOG, "another cost"));
   order(pb::TRUST_CATALOG);
   heal();
   read_everything();
+}
+
+// The host loses the pool at each moment of an overwrite. The newest catalog may then omit the
+// page, and only etcd knows that the overwrite was refused.
+TEST(ForgottenRefusal, CostsNoPageWithoutAnOrderThatSaysSo) {
+  int refusals = 0;
+  for (Duration delay = 0us; delay < 3ms; delay += 200us) {
+    for (const bool has_roll_call : {false, true}) {
+      Script script;
+      const Etcd::Keys backup = script.world.etcd.keys;
+      const PageNo page = script.pages_where(&PageLocation::in_pool).front();
+      script.world.loop.at(script.world.now() + delay, [&] { script.cut_host_off(); });
+      if (script.world.run(script.write(page))) continue;
+      refusals += !script.world.run(script.cluster.registry.refusals(OwnerId{0}))->empty();
+      script.world.etcd.restore(backup);
+      if (has_roll_call) {
+        script.world.fabric.mend_all();
+        script.heal();
+      }
+      script.replace_disk(script.host);
+      script.world.fabric.mend_all();
+      if (script.host_comes_back()) script.read_everything();
+      EXPECT_TRUE(has_roll_call
+                      ? script.host.serving()
+                      : script.host.shard().status().cost_of_remedy().contains("refused"));
+    }
+  }
+  EXPECT_GT(refusals, 0);
+}
+
+// The disk has had two incarnations that etcd forgets, so it outranks the one that stands in for
+// it.
+TEST(RestoreWithoutAPool, ADiskOfAForgottenIncarnationDoesNotComeBack) {
+  Rivals run(0);
+  Rival& host = run.first;
+  for (int reboots = 0; reboots < 2; ++reboots) {
+    host.lose_power();
+    host.start();
+    ASSERT_TRUE(host.comes_up() && host.write(1));
+  }
+  host.lose_power();
+  const Image unplugged = host.computer.disk.durable();
+  host.computer.disk.restore({});
+  run.world.etcd.restore(run.backup);
+  host.start();
+  ASSERT_FALSE(host.comes_up());
+  ASSERT_TRUE(host.shard->override_start(pb::DISCARD_PAGES));
+  ASSERT_TRUE(host.comes_up() && host.write(2));
+  run.world.run_for(5s);
+  host.lose_power();
+  host.computer.disk.restore(unplugged);
+  host.start();
+  EXPECT_FALSE(host.comes_up());
+}
+
+TEST(RestoreWithoutAPool, ARemovedVmStaysRemovedIfTheDiskIsLostJustAfterTheRollCall) {
+  Rivals run(0);
+  Rival& host = run.first;
+  ASSERT_TRUE(host.remove_vm());
+  run.world.run_for(3s);
+  run.world.etcd.restore(run.backup);
+  run.world.run_for(2s);
+  ASSERT_TRUE(host.shard->override_start(pb::TRUST_DISK));
+  ASSERT_TRUE(
+      run.world.run_until([&] { return host.shard->status().roll_call_waits_for().empty(); }, 5s));
+  host.lose_power();
+  host.computer.disk.restore({});
+  host.start();
+  ASSERT_TRUE(host.comes_up());
+  EXPECT_FALSE(host.has_vm());
 }
 
 TEST_F(RestoredEtcd, AnAbsentNodeHoldsUpTheRollCallUntilItIsRetired) {
@@ -208,28 +271,9 @@ TEST(NewCluster, NeedsNoOrderAndNoRollCall) {
   EXPECT_EQ(host.shard().status().roll_call_waits_for(), "");
 }
 
-// In a pool of two, only etcd had the third record. The host outlives the restore, so no order is
-// needed for that, but it does not write another catalog before the disks are harmed.
-TEST(RollCall, StandsInForTheThirdRecordThatEtcdHasForgotten) {
-  Restore run(2);
-  const std::array old = {run.disk_of(run.node(0)), run.disk_of(run.node(1))};
-  run.overwrite_pool_page();
-  for (const size_t i : {0, 1}) {  // They forget which commit etcd has recorded.
-    run.node(i).kill();
-    run.node(i).start();
-  }
-  run.world.etcd.restore(run.backup);
-  run.heal();
-  // As if they had committed nothing since.
-  for (const char* key : {"disks/pool/0", "disks/pool/1"})
-    run.world.etcd.keys[key] = run.backup[key];
-  run.replace_disk(run.host, {});
-  for (const size_t i : {0, 1}) run.replace_disk(run.node(i), old.at(i));
-  run.expect_host_to_wait();
-}
-
-// The host has yet to write the tombstone again.
-TEST(RollCall, AndForARemoval) {
+// The host outlives the restore, so no order is needed for that. Only its disk and the pool's knew
+// of the removal.
+TEST(RollCall, GivesEtcdBackARemoval) {
   Restore run;
   run.cluster.order_vm(run.host, 16, Activity::rest, "removed");
   run.heal();
@@ -240,39 +284,11 @@ TEST(RollCall, AndForARemoval) {
   run.heal();
   run.world.etcd.restore(run.backup);
   run.heal();
-  std::erase_if(run.world.etcd.keys,
-                [](const auto& it) { return it.first.starts_with("removed/"); });
   run.replace_disk(run.host, {});
   for (const size_t i : {0, 1, 2}) run.replace_disk(run.node(i), old.at(i));
   run.start_all();
-  EXPECT_FALSE(run.host_serves());
-  EXPECT_TRUE(run.host.shard().status().cost_of_remedy().contains("VMs that were removed"));
-}
-
-// In a large pool, a node that runs again after its drain may find enough third nodes.
-TEST(ChangedNodes, IncludeOneThatHasDrained) {
-  Restore run(4);
-  run.world.run(order_drain(run.cluster, run.node(3)));
   run.heal();
-  run.note_pages_settled_in_pool();
-  run.replace_disk(run.host, {});
-  run.world.etcd.restore(run.world.etcd.keys);
-  run.reboot(run.node(0));
-  run.host.start();
-  run.order(pb::TRUST_CATALOG);
-  run.read_everything();
-}
-
-TEST(ChangedNodes, IncludeOneWhoseIncarnationWasIssuedAgain) {
-  pb::Era era;
-  era.set_restore(7);
-  pb::Catalog catalog;
-  (*catalog.mutable_incarnations())[0] = 5;
-  NodeEvidence node{.reply = pb::FenceReply()};
-  node.reply->set_incarnation(5);
-  EXPECT_EQ(count_changed_nodes({node}, catalog, era), 0);
-  node.record.set_issued_in(era.restore());
-  EXPECT_EQ(count_changed_nodes({node}, catalog, era), 1);
+  EXPECT_EQ(run.host.shard().status().vms_size(), 1);
 }
 
 // Node 0 has drained, which only the last two nodes know. While they are down, etcd forgets it, and
@@ -350,7 +366,7 @@ TEST_F(RestoredEtcd, ATermThatEveryWitnessHasLostCostsNoStalePage) {
   EXPECT_TRUE(node(0).status().caught_up());
   EXPECT_TRUE(host.waiting_for().starts_with("pool/2 to answer")) << host.waiting_for();
   node(2).start();
-  ASSERT_TRUE(host_serves()) << host.waiting_for();
+  order(pb::TRUST_CATALOG);
   read_everything();
 }
 

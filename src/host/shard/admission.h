@@ -37,6 +37,8 @@ class Admission {
   Task<Result<>> remove(std::string name, bool is_abandoned);  // See Shard.
   Task<Result<>> confirm_removals();                           // See Shard.
   Task<Result<>> set_quota(std::string name, uint64_t quota_bytes);
+  // Brings etcd's records of the VMs up to date, as it does by itself now and then.
+  Task<Result<>> sync_now() { return one_at_a_time(sync_registry()); }
 
   const Vms& vms() const { return vms_; }
   // An estimate of the largest VM that add() would take, with a quota of its whole size.

@@ -1,5 +1,5 @@
 // The interface to persistent storage: a fixed range of bytes that reads as zeros when new. Only
-// the node's loop calls it, except for read_here().
+// the node's loop calls it, except for read_here() and read_here_uncached().
 #pragma once
 
 #include <span>
@@ -50,6 +50,11 @@ class Nvm {
   // takes about as long as one of them. It leaves out those that fail or would make it take longer.
   // It runs `meanwhile` before it returns, and if it can, while the device works.
   virtual void read_here(std::span<NvmRead> reads, Callback meanwhile) = 0;
+
+  // On the caller's thread too, but as with read_uncached(), and however long they take.
+  virtual void read_here_uncached(std::span<NvmRead> reads) {
+    read_here(reads, [] {});
+  }
 
   // Writes and syncs. Until it succeeds, a power loss keeps any subset of the sectors. After a
   // failure or a crash, they may read as written and still not be durable.

@@ -25,6 +25,7 @@ pb::Request read_request(Serial segment, uint32_t offset, uint32_t length) {
 pb::Request read_request(const PoolReader::Wanted& wanted) {
   pb::Request request = read_request(wanted.segment, wanted.offset, wanted.length);
   request.mutable_read_segment()->set_wants_signature(wanted.must_be_signed);
+  request.mutable_read_segment()->set_uncached(wanted.is_uncached);
   return request;
 }
 

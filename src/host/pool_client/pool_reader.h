@@ -23,6 +23,7 @@ class PoolReader {
     Code if_damaged = Code::lost;
     // For a summary: that of a refilled copy must be the one that was signed with its generation.
     bool must_be_signed = false;
+    bool is_uncached = false;  // The bytes are to come from a node's device.
   };
 
   PoolReader(Loop& loop, PoolLinks& links, SegmentTable& segments, uint64_t& corrupt_reads)

@@ -84,6 +84,7 @@ class LocalLog {
   void read_here(std::span<NvmRead> reads, Callback meanwhile) const {
     nvm_.read_here(reads, std::move(meanwhile));
   }
+  void read_here_uncached(std::span<NvmRead> reads) const { nvm_.read_here_uncached(reads); }
 
   const std::vector<Extent>& closed() const { return closed_; }
   const Extent* find_closed(ExtentId id) const;

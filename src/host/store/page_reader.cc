@@ -15,6 +15,23 @@ std::optional<PackedPage> open_own(const VmState& vm, PageNo page, Version versi
   return contents;
 }
 
+std::vector<NvmRead> local_reads_for(std::span<const PageCopy> copies) {
+  std::vector<NvmRead> reads;
+  for (const PageCopy& copy : copies) {
+    if (copy.length > 0) reads.push_back({copy.offset, copy.length});
+  }
+  return reads;
+}
+
+void open_all(const VmState& vm, std::span<PageCopy> copies, std::span<const NvmRead> reads) {
+  for (auto read = reads.begin(); PageCopy & copy : copies) {
+    if (copy.length == 0 && copy.record.empty()) continue;
+    copy.contents =
+        open_own(vm, copy.page, copy.version, copy.length > 0 ? read++->data : copy.record);
+    if (!copy.contents) rare_path<"host: a direct read fails">();
+  }
+}
+
 }  // namespace
 
 Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEntry entry) {
@@ -35,7 +52,7 @@ Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEn
 }
 
 Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEntry entry,
-                                               Duration timeout) {
+                                               Purpose purpose) {
   std::optional<PackedPage> contents;
   const auto accept = [&](ByteView record, Serial) {
     contents = open_own(vm, page, entry.version, record);
@@ -43,9 +60,16 @@ Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEnt
   };
   const auto is_live = [&] { return vm.table.get(page) == entry; };
   const Serial segment = segments_.at(entry.location.segment()).name;
+  const bool is_check = purpose == Purpose::check;
   const auto read = co_await pool_.read(
-      {segment, entry.location.offset(), entry.location.length(), accept, is_live, Code::corrupt},
-      loop_.now() + timeout);
+      {.segment = segment,
+       .offset = entry.location.offset(),
+       .length = entry.location.length(),
+       .accept = accept,
+       .is_live = is_live,
+       .if_damaged = Code::corrupt,
+       .is_uncached = is_check},
+      loop_.now() + (is_check ? tuning::kPoolCopyCheckTimeout : tuning::kPoolPageReadTimeout));
   if (!read || !contents) co_return fail(read);
   co_return std::move(*contents);
 }
@@ -68,9 +92,9 @@ Task<Result<FetchedPage>> PageReader::fetch(VmState& vm, PageNo page) {
     }
 
     const Tier tier = entry.location.is_local() ? Tier::local : Tier::pool;
-    Task<Result<PackedPage>> reading =
-        tier == Tier::local ? read_local(vm, page, entry)
-                            : read_pool(vm, page, entry, tuning::kPoolPageReadTimeout);
+    Task<Result<PackedPage>> reading = tier == Tier::local
+                                           ? read_local(vm, page, entry)
+                                           : read_pool(vm, page, entry, Purpose::fetch);
     auto contents = co_await reading;
     const PageEntry latest = vm.table.get(page);
     if (latest.version != entry.version) {
@@ -112,17 +136,9 @@ AwaitRecord PageReader::ask_pool(const VmState& vm, PageNo page) const {
 // authenticate as the version that was located, and the copy stays unread.
 void PageReader::read_here(const VmState& vm, std::span<PageCopy> copies,
                            Callback meanwhile) const {
-  std::vector<NvmRead> reads;
-  for (const PageCopy& copy : copies) {
-    if (copy.length > 0) reads.push_back({copy.offset, copy.length});
-  }
+  std::vector<NvmRead> reads = local_reads_for(copies);
   reads.empty() ? meanwhile() : local_.read_here(reads, std::move(meanwhile));
-  for (auto read = reads.begin(); PageCopy & copy : copies) {
-    if (copy.length == 0 && copy.record.empty()) continue;
-    copy.contents =
-        open_own(vm, copy.page, copy.version, copy.length > 0 ? read++->data : copy.record);
-    if (!copy.contents) rare_path<"host: a direct read fails">();
-  }
+  open_all(vm, copies, reads);
 }
 
 void PageReader::check_local(const VmState& vm, std::span<PageCopy> copies) const {
@@ -132,14 +148,15 @@ void PageReader::check_local(const VmState& vm, std::span<PageCopy> copies) cons
     copy.offset = local_.offset_of(location);
     copy.length = location.length();
   }
-  read_here(vm, copies, [] {});
+  std::vector<NvmRead> reads = local_reads_for(copies);
+  if (!reads.empty()) local_.read_here_uncached(reads);
+  open_all(vm, copies, reads);
 }
 
 Task<bool> PageReader::check_pool(VmState& vm, PageNo page, Version version) {
   const PageEntry entry = vm.table.get(page);
   co_return entry.version == version&& entry.location.in_pool() &&
-      pool_.is_reachable(entry.location) &&
-      co_await read_pool(vm, page, entry, tuning::kPoolCopyCheckTimeout);
+      pool_.is_reachable(entry.location) && co_await read_pool(vm, page, entry, Purpose::check);
 }
 
 bool PageReader::is_readable(const VmState& vm, PageNo page) const {

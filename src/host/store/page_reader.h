@@ -38,7 +38,8 @@ class PageReader {
   AwaitRecord ask_pool(const VmState& vm, PageNo page) const;
   void read_here(const VmState& vm, std::span<PageCopy> copies, Callback meanwhile) const;
 
-  // These two implement SwapCache's checks. They pass over the DRAM tier, which is not durable.
+  // These two implement SwapCache's checks. They pass over the DRAM tier and the kernels' caches,
+  // which are not durable.
   void check_local(const VmState& vm, std::span<PageCopy> copies) const;
   Task<bool> check_pool(VmState& vm, PageNo page, Version version);
 
@@ -56,8 +57,10 @@ class PageReader {
   }
 
  private:
+  enum class Purpose : uint8_t { fetch, check };
+
   Task<Result<PackedPage>> read_local(VmState& vm, PageNo page, PageEntry entry);
-  Task<Result<PackedPage>> read_pool(VmState& vm, PageNo page, PageEntry entry, Duration timeout);
+  Task<Result<PackedPage>> read_pool(VmState& vm, PageNo page, PageEntry entry, Purpose purpose);
 
   Loop& loop_;
   SegmentTable& segments_;

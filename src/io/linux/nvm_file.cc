@@ -87,11 +87,22 @@ class NvmFile final : public Nvm {
     if (!were_read) {
       uncached[0]->data = read_blocking(uncached[0]->offset, uncached[0]->length).value_or(Bytes());
     }
-    const Time done = loop_.now() + options_.read_latency;
-    meanwhile();
-    std::this_thread::sleep_until(done - tuning::kMaxLatencySpin);
-    while (loop_.now() < done) {
+    add_read_latency(std::move(meanwhile));
+  }
+
+  // What the batch leaves out is read singly: io_uring may be missing, or the sectors larger.
+  void read_here_uncached(std::span<NvmRead> reads) override {
+    std::vector<NvmRead*> within;
+    for (NvmRead& read : reads) {
+      if (holds(read.offset, read.length)) within.push_back(&read);
     }
+    if (const Fd direct = reopen(O_RDONLY | O_DIRECT); direct && options_.io_uring)
+      read_together(direct.get(), within, [] {});
+    for (NvmRead* read : within) {
+      if (read->data.empty())
+        read->data = read_past_cache(read->offset, read->length).value_or(Bytes());
+    }
+    add_read_latency([] {});
   }
 
   Future<Result<>> persist(std::vector<NvmWrite> writes) override {
@@ -112,6 +123,14 @@ class NvmFile final : public Nvm {
  private:
   bool holds(uint64_t offset, uint64_t length) const {
     return offset <= size() && length <= size() - offset;
+  }
+
+  void add_read_latency(Callback meanwhile) const {
+    const Time done = loop_.now() + options_.read_latency;
+    meanwhile();
+    std::this_thread::sleep_until(done - tuning::kMaxLatencySpin);
+    while (loop_.now() < done) {
+    }
   }
 
   Result<> write_blocking(std::span<NvmWrite> writes) {

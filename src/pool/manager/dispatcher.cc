@@ -61,7 +61,9 @@ Task<pb::Reply> read_segment(SegmentStore& store, OwnerId owner, pb::ReadSegment
       reply.set_generation_signature(store.signatures().restore(owner, signature));
   }
   const auto how = read.salvage() ? &SegmentStore::salvage : &SegmentStore::read;
-  auto data = co_await (store.*how)(key, range, SegmentStore::Cache::may_answer, read.variant());
+  using enum SegmentStore::Cache;
+  auto data =
+      co_await (store.*how)(key, range, read.uncached() ? bypassed : may_answer, read.variant());
   if (data) {
     reply.set_data(std::move(*data));
   } else {

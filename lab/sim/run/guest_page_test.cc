@@ -207,7 +207,8 @@ TEST(GuestPage, AnUnchangedPageIsWrittenAgainIfItsCopiesHaveGoneBadUnnoticed) {
   }
 }
 
-// Some are, since the shard drops the copies of resident pages to make room.
+// The shard drops some copies of resident pages to make room. Those pages are written again, and
+// so are the few whose copies it is dropping or moving at that moment.
 TEST(GuestPage, UnchangedPagesWithGoodCopiesAreNotWrittenAgain) {
   for (const auto is_in_tier : {&PageLocation::is_local, &PageLocation::in_pool}) {
     PooledGuest run;
@@ -216,13 +217,21 @@ TEST(GuestPage, UnchangedPagesWithGoodCopiesAreNotWrittenAgain) {
     for (PageNo page = 0; page < kPages; ++page) {
       if ((run.location_of(page).*is_in_tier)()) versions[page] = run.memory->noted_version(page);
     }
+    const auto has_lost_its_copy = [&](const auto& entry) {
+      const PageLocation location = run.location_of(entry.first);
+      return !location.is_local() && !location.in_pool();
+    };
     run.guest(0).set_limits({.entitlement = 16}, false);
-    ASSERT_TRUE(run.world.run_until([&] { return run.memory->held_pages() <= 16; }, 60s));
+    ASSERT_TRUE(run.world.run_until([&] {
+      std::erase_if(versions, has_lost_its_copy);
+      return run.memory->held_pages() <= 16;
+    }));
+    std::erase_if(versions, [&](const auto& entry) { return !run.memory->is_saved(entry.first); });
     const auto kept = std::ranges::count_if(versions, [&](const auto& before) {
-      return run.memory->is_saved(before.first) &&
-             run.memory->noted_version(before.first) == before.second;
+      return run.memory->noted_version(before.first) == before.second;
     });
-    EXPECT_GT(kept, std::ssize(versions) / 4);
+    EXPECT_GT(kept, 16);
+    EXPECT_GT(kept, std::ssize(versions) * 3 / 4);
   }
 }
 

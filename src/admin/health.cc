@@ -398,6 +398,12 @@ std::vector<std::string> not_ready(const ClusterView& view) {
     if (blocks_readiness && (nodes.empty() || nodes.back() != problem.node))
       nodes.push_back(problem.node);
   }
+  // Such a node would go back to catching up, as soon as its link to that peer is up.
+  for (const auto& [id, node] : view.pool_nodes) {
+    const std::string name = node_name(PoolNodeId{id});
+    if (node && !node->awaited().empty() && std::ranges::count(nodes, name) == 0)
+      nodes.push_back(name);
+  }
   return nodes;
 }
 

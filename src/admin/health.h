@@ -19,7 +19,7 @@ std::vector<Problem> find_problems(const ClusterView& view);
 
 bool is_healthy(const std::vector<Problem>& problems);
 
-// The nodes that do not serve yet, or do not reach the whole pool.
+// The nodes that do not serve yet, or have not reached the whole pool.
 std::vector<std::string> not_ready(const ClusterView& view);
 
 struct PlacedVm {

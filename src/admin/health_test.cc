@@ -186,6 +186,13 @@ TEST_F(HealthTest, StalledGuestsAreUnhealthyAndNameWhatIsShort) {
   EXPECT_THAT(not_ready(view), IsEmpty());
 }
 
+TEST_F(HealthTest, APoolNodeIsNotReadyUntilItHasHeardItsPeers) {
+  node.set_has_just_started(true);
+  node.add_awaited(1);
+  EXPECT_TRUE(healthy());
+  EXPECT_THAT(not_ready(view), ElementsAre("pool/0"));
+}
+
 TEST_F(HealthTest, AHostIsFullWhenItsPagesHaveNoRoomThoughItsNvmHasSome) {
   shard.mutable_local()->set_capacity_bytes(100 * kMiB);
   shard.mutable_local()->set_used_bytes(70 * kMiB);

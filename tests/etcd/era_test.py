@@ -94,7 +94,12 @@ class SoleMember(EraTest):
         snapshot = self.cluster.snapshot("etcd/0")
         for lose in (lambda name: self.cluster.roll_back(name, snapshot), self.cluster.wipe):
             before = self.era()
-            self.cluster.crash("etcd/0", lose)
+            self.cluster.kill("etcd/0")
+            lose("etcd/0")
+            self.cluster.restart("etcd/0")
+            # The host has no pool to ask.
+            wait_until(lambda: self.cluster.command("host", "trust-disk", 0, "--force", check=False).returncode == 0, self.cluster.logs)
+            self.cluster.wait_healthy()
             self.assert_restore_since(before)
 
     def test_no_node_is_answered_until_the_era_has_begun(self) -> None:

@@ -188,7 +188,9 @@ class Retirement(ExternalEtcdTest):
             cluster.restart(name)
             self.assert_stops_as_retired(name)
         self.assertEqual(records_of_retired_nodes(), before)
-        self.assertTrue(cluster.status()["healthy"])
+        self.assertFalse([key for key in cluster.etcd.keys() if key.endswith("/era")], "a node has announced a restore")
+        status = cluster.status()
+        self.assertTrue(status["healthy"], status["problems"])
         self.assert_intact(uri)
 
 

@@ -152,6 +152,20 @@ static Task<bool> seems_to_have_run_since(Cluster& cluster, const PoolServer& go
   co_return may_have_run_since(*record, id, departures);
 }
 
+// Whether neither etcd nor any pool node remembers that a node has drained, and all wait for it.
+static Task<bool> is_drain_forgotten_by_all(Cluster& cluster, const PoolServer& gone) {
+  const uint32_t id = std::to_underlying(gone.options().id);
+  const auto members = co_await cluster.registry.pool_members();
+  const auto shows_drain = [id](const pb::PoolMember& member) {
+    return member.id() == id && member.state() == pb::PoolMember::LEFT;
+  };
+  const auto counts_on_it = [id](const PoolServer* server) {
+    return server->serving() && std::ranges::count(server->status().peers(), id) > 0;
+  };
+  if (!members || std::ranges::any_of(*members, shows_drain)) co_return false;
+  co_return std::ranges::all_of(cluster.pool(), counts_on_it);
+}
+
 // What is open of N743: one node does not outvote etcd about a drained node that is gone.
 Task<> remove_nodes_that_one_saw_drain(Cluster& cluster) {
   for (PoolServer& gone : cluster.pool_servers) {
@@ -159,7 +173,8 @@ Task<> remove_nodes_that_one_saw_drain(Cluster& cluster) {
       return server->serving() && std::ranges::count(server->status().seen_drained(), id) > 0;
     };
     if (!gone.retired() || gone.retired_by_force()) continue;
-    if (co_await seems_to_have_run_since(cluster, gone)) {
+    if (co_await seems_to_have_run_since(cluster, gone) ||
+        co_await is_drain_forgotten_by_all(cluster, gone)) {
       cluster.note_lost_disk(gone);  // The command takes it for one.
       co_await remove_again(cluster, gone);
     } else if (std::ranges::count_if(cluster.pool(), remembers) == 1) {

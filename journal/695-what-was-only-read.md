@@ -4,7 +4,7 @@ The people who attacked the fixes noted some holes that they saw in the code, bu
 Each was compared with the present code and with the later pages, and those that have since been fixed are left out. Nothing was run for this list. The worst come first.
 
 The first two tables were settled for release 0.2.0: N602 in [411](411-a-guest-notes-its-pages-versions.md), L21 and N704 in [412](412-reading-a-copy-back-before-an-eviction.md), L7 in [422](422-what-pool-rm-may-claim.md),
-L14 in [423](423-a-repair-may-wait.md), L23 and N944 in [424](424-an-etcd-marker-names-its-log.md), N654 in [427](427-guards-that-never-fired.md), and N842, N721 and N844 with the eras, in 415. N791 and N802 were mended as their rows suggest.
+L14 in [423](423-a-repair-may-wait.md), L23 and N944 in [424](424-an-etcd-marker-names-its-log.md), N654 in [427](427-guards-that-never-fired.md), and N842, N721 and N844 in [415](415-eras.md). N791 and N802 were mended as their rows suggest.
 
 ## Could give a wrong answer
 

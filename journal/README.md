@@ -26,6 +26,7 @@ Read these first, in this order.
 | [035 The simulator](035-the-simulator.md) | The shipped code runs under seeded faults, and every answer is judged |
 | [411 A memory guest notes its pages' versions](411-a-guest-notes-its-pages-versions.md) | A guest accepts only the version that it saved, so recovery cannot give it a wrong page |
 | [419 A lease for new clients of swap disks](419-the-lease.md) | A replaced machine takes no new client of a swap disk |
+| [415 Eras: a restore of etcd is noticed](415-eras.md) | After a restore, whatever would rest on forgotten records waits for the pool or for an order |
 
 The sections below list every decision by subject. Pages on single bugs have [a folder and an index of their own](bugs/README.md).
 Source comments cite an entry by its number, as in `journal/504`; numbers from 500 up are nearly all in `bugs/`.
@@ -194,6 +195,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [420 What is left of N880, N719 and N826](420-what-is-left-beside-the-lease.md) | Each is mended, or falls under an exception of the fault model |
 | [424 An etcd member's marker names its log](424-an-etcd-marker-names-its-log.md) | A final marker has a checksum of the log |
 | [426 Upgrades, and what a build cannot understand](426-what-a-build-cannot-understand.md) | Format 7 takes over 6, and what cannot be verified counts as silent, not as absent |
+| [415 Eras: a restore of etcd is noticed](415-eras.md) | etcd's supervisor marks a restore, and each node then hears the pool |
 
 ## Operating it
 
@@ -233,6 +235,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [430 The load of hundreds of hosts on a real pool](430-the-fleet-benchmark.md) | Emulated hosts run the shipped shard on NVM in memory |
 | [431 Stall by cause](431-stall-by-cause.md) | The pager stamps each step of a fault, and the guest splits its own waits by them |
 | [437 Recording whole VMs](437-recording-whole-vms.md) | A plugin for QEMU's emulator records guest-physical pages, with requests in bursts |
+| [432 Where the stall goes](432-where-the-stall-goes.md) | The fixed cost of a fault is 60% of the stall; frames and prefetches in flight are under 2% |
 
 ## Checking
 
@@ -285,6 +288,10 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [690 What the fixes cost](690-what-the-fixes-cost.md) | Those fixes made a swap disk's writes 2.5 to 4.5 times slower |
 | [695 What was only read](695-what-was-only-read.md) | Holes that were seen in the code, but neither shown nor fixed |
 | [696 The audit and the review's scripts](696-the-audit-and-the-reviews-scripts.md) | Their last runs before release 0.1.0 |
+| [433 `make test` in a quarter of an hour](433-make-test-in-a-quarter-of-an-hour.md) | Tests run beside the builds, each in its own network namespace, and slow searches move to `make test-all` |
+| [434 Tests on the kernels that users run](434-stock-kernels.md) | The pager's tests run on Debian's 6.1 and 6.12 under emulation |
+| [438 An attack on eras and the lease](438-an-attack-on-eras-and-the-lease.md) | Six wrong answers or losses were found in their first versions |
+| [439 An outside check of the promises, after the fixes for 0.2.0](439-an-outside-check-of-the-promises.md) | The promises held under faults, but a read-back was answered from the cache |
 
 ## Old terms
 

@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <ranges>
 
+#include "base/xp.h"
 #include "host/pager/tuning.h"
 #include "io/linux/cores.h"
 
@@ -101,7 +102,7 @@ void CoreHandoff::release_after_crash() {
 
 void CoreHandoff::begin(pid_t thread, PageNo page) {
   core_to_follow_ = kNoCore;
-  if (!is_permitted_ || !may_be_real_time_) return;
+  if (!is_permitted_ || !may_be_real_time_ || xp::on(xp::kPlain)) return;
   const Time began = std::chrono::steady_clock::now();
   const FaultingThread& faulting = look_up(thread);
   const int core = faulting.core;
@@ -113,7 +114,9 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
   if (turn_taking_ >= tuning::kMaxTurnTakingToFollow) return;
   core_to_follow_ = core;
   if (!is_real_time_) return;
-  if (core != ::sched_getcpu()) {
+  const bool stays = !xp::awaits_pool && ((xp::on(xp::kMoveInBurst) && began > last_fault_ + 1ms) ||
+                                          (xp::on(xp::kMoveIfSettled) && is_other_core));
+  if (!stays && core != ::sched_getcpu()) {
     // A real-time thread may have driven both threads from that core since it was looked up.
     if (faulting.seen_at < began) threads_.at(thread).seen_at = {};
     if (look_up(thread).core == core) move_to(core);
@@ -127,6 +130,11 @@ CoreHandoff::Binding::Binding(PageRange pages) {
   if (handoff == nullptr || handoff->awaited_ < pages.first || handoff->awaited_ >= pages.end())
     return;
   handoff->awaited_.reset();
+  if (xp::on(xp::kIdleWake)) {
+    const sched_param none{};
+    handoff->is_idle_ = ::sched_setscheduler(0, SCHED_IDLE, &none) == 0;
+    return;
+  }
   handoff->bind(handoff->last_thread_);
 }
 
@@ -136,7 +144,12 @@ CoreHandoff::Binding::~Binding() {
 
 void CoreHandoff::end() {
   awaited_.reset();
+  if (std::exchange(is_idle_, false)) {
+    is_real_time_ = false;
+    update_priority();
+  }
   const Time now = std::chrono::steady_clock::now();
+  last_fault_ = now;
   if (now >= period_began_ + tuning::kRealTimePeriod) {
     // A wait for the pool takes no core from anyone, so only CPU time counts.
     const Duration busy = thread_cpu_time() - cpu_time_;

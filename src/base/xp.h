@@ -16,11 +16,14 @@ enum : unsigned {
   kPoll = 64,         // Poll after a fault that was served on another core.
   kFaultFirst = 128,  // The prefetcher runs after the fault's page is in.
   kDuringRead = 256,  // The prefetcher runs during the read.
+  kPull = 512,        // Bring the guest to the fault thread's core, unless the pool is awaited.
+  kRareLookUp = 1024, // Ask for the guest's core every 200 ms.
+  kAlwaysLookUp = 2048,
+  kAlwaysRealTime = 4096,
 };
-inline constexpr std::array<unsigned, 11> kVariants{
-    0, kPlain, kMoveInBurst, kMoveIfSettled, kWorkers | kDuringRead, kLoopPrints, kIdleWake,
-    kPlain | kFaultFirst, kPlain | kFaultFirst | kPoll, kIdleWake | kFaultFirst | kMoveInBurst,
-    kMoveInBurst | kFaultFirst | kLoopPrints};
+inline constexpr std::array<unsigned, 7> kVariants{
+    0, kPull, kPull | kRareLookUp, kWorkers | kDuringRead | kLoopPrints, kAlwaysRealTime, kAlwaysLookUp,
+    kPull | kRareLookUp | kWorkers | kDuringRead | kLoopPrints};
 
 inline size_t index_at(std::chrono::steady_clock::time_point now) {
   const uint64_t slot = now.time_since_epoch() / std::chrono::milliseconds(170);

@@ -114,7 +114,7 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
   if (turn_taking_ >= tuning::kMaxTurnTakingToFollow) return;
   core_to_follow_ = core;
   if (!is_real_time_) return;
-  const bool stays = !xp::awaits_pool && ((xp::on(xp::kMoveInBurst) && began > last_fault_ + 1ms) ||
+  const bool stays = !xp::awaits_pool && (xp::on(xp::kPull) || (xp::on(xp::kMoveInBurst) && began > last_fault_ + 1ms) ||
                                           (xp::on(xp::kMoveIfSettled) && is_other_core));
   if (!stays && core != ::sched_getcpu()) {
     // A real-time thread may have driven both threads from that core since it was looked up.
@@ -122,7 +122,7 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
     if (look_up(thread).core == core) move_to(core);
   }
   own_core_ = ::sched_getcpu();
-  if (core == own_core_ && faulting.is_guests) awaited_ = page;
+  if ((core == own_core_ || xp::on(xp::kPull)) && faulting.is_guests) awaited_ = page;
 }
 
 CoreHandoff::Binding::Binding(PageRange pages) {
@@ -167,7 +167,7 @@ void CoreHandoff::set_polling(bool is_polling) {
 
 // Without the privilege this fails, and the thread keeps the daemon's priority.
 void CoreHandoff::update_priority() {
-  const bool on = may_be_real_time_ && !is_polling_ && !is_too_busy_;
+  const bool on = may_be_real_time_ && !is_polling_ && (!is_too_busy_ || xp::on(xp::kAlwaysRealTime));
   if (is_real_time_ == on) return;
   const sched_param lowest{.sched_priority = on ? kUsualPriority : 0};
   may_be_real_time_ = ::sched_setscheduler(0, on ? SCHED_FIFO : SCHED_OTHER, &lowest) == 0;
@@ -221,7 +221,7 @@ const CoreHandoff::FaultingThread& CoreHandoff::look_up(pid_t thread) {
   }
   FaultingThread& known = threads_[thread];
   const Time now = std::chrono::steady_clock::now();
-  if (now < known.seen_at + tuning::kCoreCheckInterval) return known;
+  if (now < known.seen_at + (xp::on(xp::kRareLookUp) ? 200ms : xp::on(xp::kAlwaysLookUp) ? 0ms : tuning::kCoreCheckInterval)) return known;
   if (!known.stat) {
     known.stat = open_stat(thread);
     known.is_guests = bool(known.stat);

@@ -9,7 +9,6 @@
 #include <filesystem>
 #include <ranges>
 
-#include "base/xp.h"
 #include "host/pager/tuning.h"
 #include "io/linux/cores.h"
 
@@ -102,7 +101,7 @@ void CoreHandoff::release_after_crash() {
 
 void CoreHandoff::begin(pid_t thread, PageNo page) {
   core_to_follow_ = kNoCore;
-  if (!is_permitted_ || !may_be_real_time_ || xp::on(xp::kPlain)) return;
+  if (!is_permitted_ || !may_be_real_time_) return;
   const Time began = std::chrono::steady_clock::now();
   const FaultingThread& faulting = look_up(thread);
   const int core = faulting.core;
@@ -114,15 +113,13 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
   if (turn_taking_ >= tuning::kMaxTurnTakingToFollow) return;
   core_to_follow_ = core;
   if (!is_real_time_) return;
-  const bool stays = !xp::awaits_pool && (xp::on(xp::kPull) || (xp::on(xp::kMoveInBurst) && began > last_fault_ + 1ms) ||
-                                          (xp::on(xp::kMoveIfSettled) && is_other_core));
-  if (!stays && core != ::sched_getcpu()) {
+  if (core != ::sched_getcpu()) {
     // A real-time thread may have driven both threads from that core since it was looked up.
     if (faulting.seen_at < began) threads_.at(thread).seen_at = {};
     if (look_up(thread).core == core) move_to(core);
   }
   own_core_ = ::sched_getcpu();
-  if ((core == own_core_ || xp::on(xp::kPull)) && faulting.is_guests) awaited_ = page;
+  if (core == own_core_ && faulting.is_guests) awaited_ = page;
 }
 
 CoreHandoff::Binding::Binding(PageRange pages) {
@@ -130,11 +127,6 @@ CoreHandoff::Binding::Binding(PageRange pages) {
   if (handoff == nullptr || handoff->awaited_ < pages.first || handoff->awaited_ >= pages.end())
     return;
   handoff->awaited_.reset();
-  if (xp::on(xp::kIdleWake)) {
-    const sched_param none{};
-    handoff->is_idle_ = ::sched_setscheduler(0, SCHED_IDLE, &none) == 0;
-    return;
-  }
   handoff->bind(handoff->last_thread_);
 }
 
@@ -144,12 +136,7 @@ CoreHandoff::Binding::~Binding() {
 
 void CoreHandoff::end() {
   awaited_.reset();
-  if (std::exchange(is_idle_, false)) {
-    is_real_time_ = false;
-    update_priority();
-  }
   const Time now = std::chrono::steady_clock::now();
-  last_fault_ = now;
   if (now >= period_began_ + tuning::kRealTimePeriod) {
     // A wait for the pool takes no core from anyone, so only CPU time counts.
     const Duration busy = thread_cpu_time() - cpu_time_;
@@ -167,7 +154,7 @@ void CoreHandoff::set_polling(bool is_polling) {
 
 // Without the privilege this fails, and the thread keeps the daemon's priority.
 void CoreHandoff::update_priority() {
-  const bool on = may_be_real_time_ && !is_polling_ && (!is_too_busy_ || xp::on(xp::kAlwaysRealTime));
+  const bool on = may_be_real_time_ && !is_polling_ && !is_too_busy_;
   if (is_real_time_ == on) return;
   const sched_param lowest{.sched_priority = on ? kUsualPriority : 0};
   may_be_real_time_ = ::sched_setscheduler(0, on ? SCHED_FIFO : SCHED_OTHER, &lowest) == 0;
@@ -221,7 +208,7 @@ const CoreHandoff::FaultingThread& CoreHandoff::look_up(pid_t thread) {
   }
   FaultingThread& known = threads_[thread];
   const Time now = std::chrono::steady_clock::now();
-  if (now < known.seen_at + (xp::on(xp::kRareLookUp) ? 200ms : xp::on(xp::kAlwaysLookUp) ? 0ms : tuning::kCoreCheckInterval)) return known;
+  if (now < known.seen_at + tuning::kCoreCheckInterval) return known;
   if (!known.stat) {
     known.stat = open_stat(thread);
     known.is_guests = bool(known.stat);

@@ -95,8 +95,6 @@ class CoreHandoff {
   double turn_taking_ = 0;  // The share of faults whose thread and core differ from the last one's.
   // What `pinned_` should hold. The guest can overwrite that, so it is read only at the start.
   Pinned to_release_{};
-  Time last_fault_;
-  bool is_idle_ = false;
   bool is_permitted_ = true;
 
   bool may_be_real_time_ = true;

@@ -2,7 +2,6 @@
 
 #include "base/rare_path.h"
 #include "host/pager/page_versions.h"
-#include "base/xp.h"
 #include "host/pager/tuning.h"
 
 namespace tierswap {
@@ -42,11 +41,7 @@ void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
     } else if (batch.copies.empty()) {
       memory_.stamp(FaultStep::prefetch);
     }
-  }
-  const auto choose = [&] {
-  for (const Fault& fault : faults) {
-    if (fault.kind != Fault::Kind::write_protected)
-      used += prefetcher_->on_miss(fault.page, prefetch_price_.get(), wanted);
+    if (is_hole) used += prefetcher_->on_miss(fault.page, prefetch_price_.get(), wanted);
   }
   std::erase_if(wanted, [this](PageNo page) { return !may_prefetch(page); });
   if (used > 0 || !wanted.empty()) {
@@ -54,29 +49,16 @@ void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
     counts_.fetched += wanted.size();
     counts_.used += used;
   }
-  };
-  if (!xp::on(xp::kFaultFirst | xp::kDuringRead)) choose();
   if (!batch.copies.empty()) memory_.stamp(read_from(batch.copies[0].tier));
   // The pool's answers are on their way while the other pages are loaded.
   std::vector<PoolRead> pool_reads = ask_pool(batch);
   prefetch(wanted, batch);
-  xp::awaits_pool = !pool_reads.empty();
-  auto hand_off = [&, prepare = std::move(prepare)]() mutable {
-    if (xp::on(xp::kDuringRead)) {
-      choose();
-      if (!wanted.empty()) queue_prefetches(wanted);
-    }
+  auto hand_off = [this, prepare = std::move(prepare)]() mutable {
     memory_.stamp(FaultStep::handoff);
     prepare();
     memory_.stamp(FaultStep::handoff_ended);
   };
   load(std::move(batch), std::move(hand_off), [] {});
-  if (xp::on(xp::kFaultFirst)) {
-    choose();
-    Batch later{.began = loop_.now()};
-    prefetch(wanted, later);
-    load(std::move(later), [] {}, [] {});
-  }
   for (auto& [one, await] : pool_reads) {
     await(workers_.guarded([this, one = std::move(one)](Bytes record) mutable {
       if (record.empty()) rare_path<"pager: a direct read from the pool is not answered">();
@@ -238,7 +220,7 @@ void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& repor
   const bool serves_fault = !readable.empty() && batch.needs[readable[0]] != Need::prefetch;
   if (serves_fault) memory_.stamp(FaultStep::unpack);
   std::ranges::sort(readable, {}, [&](size_t i) { return batch.copies[i].page; });
-  const auto bytes = std::make_shared_for_overwrite<char[]>(readable.size() * kPageSize);
+  const auto bytes = std::make_unique_for_overwrite<char[]>(readable.size() * kPageSize);
   const auto page_at = [&](size_t at) {
     return std::span<char, kPageSize>(&bytes[at * kPageSize], kPageSize);
   };
@@ -259,14 +241,12 @@ void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& repor
   for (size_t at = 0; at < readable.size(); ++at) {
     const PageCopy& copy = batch.copies[readable[at]];
     Origin origin{copy.version};
-    const bool defers = xp::on(xp::kLoopPrints) && copy.version != Version::none;
-    if (copy.version != Version::none && !defers)
+    if (copy.version != Version::none)
       origin.fingerprint = fingerprinter_.of(ByteView(page_at(at)));
     const Need need = batch.needs[readable[at]];
     const bool is_promotable = copy.tier == Tier::pool && need == Need::read;
     reports.emplace_back(Installed{copy.page, need, origin, copy.tier, batch.began, took,
-                                   is_promotable ? copy.contents : std::nullopt,
- defers ? std::shared_ptr<const char>(bytes, page_at(at).data()) : nullptr});
+                                   is_promotable ? copy.contents : std::nullopt});
   }
 }
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/eventfd.h>
 
-#include "base/xp.h"
 #include "host/pager/tuning.h"
 #include "io/linux/spare_cores.h"
 
@@ -52,7 +51,7 @@ Result<> FaultThread::run() {
 void FaultThread::await(Waits& waits) {
   const Time began = std::chrono::steady_clock::now();
   const bool polls =
-      (!handoff_.can_follow() && (!xp::on(xp::kPlain) || xp::on(xp::kPoll))) && last_wait_ < tuning::kFaultPollTime && has_spare_cores();
+      !handoff_.can_follow() && last_wait_ < tuning::kFaultPollTime && has_spare_cores();
   handoff_.set_polling(polls);
   while (polls && std::chrono::steady_clock::now() < began + tuning::kFaultPollTime) {
     if (::poll(waits.data(), waits.size(), 0) > 0) return;
@@ -65,7 +64,6 @@ void FaultThread::await(Waits& waits) {
 
 Result<> FaultThread::serve(std::span<const uffd_msg> events) {
   if (events.empty()) return {};
-  xp::current = xp::kVariants[xp::index_at(std::chrono::steady_clock::now())];
   std::array<Fault, tuning::kMaxFaultsAtOnce> faults;
   for (size_t i = 0; i < events.size(); ++i) {
     const std::optional<PageNo> page = faults_.faulted_page(events[i]);

@@ -22,7 +22,6 @@ struct Installed {
   Time began;
   Duration took{};
   std::optional<PackedPage> promotable;  // If the guest read it from the pool.
-  std::shared_ptr<const char> bytes;
 };
 
 // An arriving page could not be read directly, and is now the loop's to fetch.

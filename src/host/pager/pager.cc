@@ -157,9 +157,7 @@ class Pager::Parts {
     }
     if (in.promotable) backend_.direct.consider_promoting(in.page, *in.promotable);
     if (in.need != Need::prefetch) backend_.metrics.guest_wait += in.took;
-    Origin origin = in.origin;
-    if (in.bytes) origin.fingerprint = fingerprinter_.of(ByteView(in.bytes.get(), kPageSize));
-    frames_.arrive(in.page, in.need, origin, in.took);
+    frames_.arrive(in.page, in.need, in.origin, in.took);
     on_frame_taken(in.page, in.began);
     collector_.check_page(in.page);
   }

@@ -32,6 +32,7 @@ class NvmFile final : public Nvm {
       : loop_(loop),
         options_(std::move(options)),
         file_(std::move(file)),
+        direct_(reopen(O_RDONLY | O_DIRECT)),
         found_size_(found.st_size),
         // Someone who wants a sparse file makes it beforehand, without any blocks.
         was_new_(found.st_blocks == 0 || ::access(blank_mark_of(options_.path).c_str(), F_OK) == 0),
@@ -96,8 +97,7 @@ class NvmFile final : public Nvm {
     for (NvmRead& read : reads) {
       if (holds(read.offset, read.length)) within.push_back(&read);
     }
-    if (const Fd direct = reopen(O_RDONLY | O_DIRECT); direct && options_.io_uring)
-      read_together(direct.get(), within, [] {});
+    if (direct_ && options_.io_uring) read_together(direct_.get(), within, [] {});
     for (NvmRead* read : within) {
       if (read->data.empty())
         read->data = read_past_cache(read->offset, read->length).value_or(Bytes());
@@ -212,9 +212,8 @@ class NvmFile final : public Nvm {
   Result<Bytes> read_past_cache(uint64_t offset, uint64_t length) const {
     const uint64_t first = offset - offset % kPageSize;
     const SectorBuffer pages(first, round_up(offset + length, kPageSize) - first);
-    const Fd direct = reopen(O_RDONLY | O_DIRECT);
-    if (!direct || !holds(first, pages.all().size())) return read_blocking(offset, length);
-    const int error = read_fully(direct.get(), first, pages.all());
+    if (!direct_ || !holds(first, pages.all().size())) return read_blocking(offset, length);
+    const int error = read_fully(direct_.get(), first, pages.all());
     if (error == EINVAL) return read_blocking(offset, length);
     if (error != 0) return failed("read", error);
     return Bytes(pages.all().data() + (offset - first), length);
@@ -240,6 +239,7 @@ class NvmFile final : public Nvm {
   LinuxLoop& loop_;
   const NvmFileOptions options_;
   const Fd file_;
+  const Fd direct_;  // Opened once, so that a lack of descriptors sends no read to the cache.
   const uint64_t found_size_;
   const bool was_new_;
   std::atomic<bool> is_accepted_ = false;  // The node has written to it.

@@ -1,11 +1,15 @@
 #include "io/linux/nvm_file.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <fstream>
 #include <random>
 
 #include "base/limits.h"
+#include "io/linux/fd.h"
 #include "io/linux/scratch_folder.h"
 
 namespace tierswap {
@@ -40,6 +44,37 @@ struct NvmModeTest : NvmFileTest, testing::WithParamInterface<std::tuple<bool, b
 
 INSTANTIATE_TEST_SUITE_P(DirectAndUring, NvmModeTest,
                          testing::Combine(testing::Bool(), testing::Bool()));
+
+// A read through the cache would leave its page there.
+TEST_P(NvmModeTest, ReadsUnalignedRangesPastTheCacheEvenWithoutSpareDescriptors) {
+  const auto nvm = open().value();
+  ASSERT_TRUE(loop.run(nvm->persist({{0, Bytes(kPageSize, 'a') + Bytes(kPageSize, 'b')}})));
+  const Fd file(::open(options.path.c_str(), O_RDONLY | O_CLOEXEC));
+  const auto is_cached = [&] {
+    void* page = ::mmap(nullptr, kPageSize, PROT_READ, MAP_SHARED, file.get(), 0);
+    unsigned char flags = 0;
+    EXPECT_EQ(::mincore(page, kPageSize, &flags), 0);
+    ::munmap(page, kPageSize);
+    return (flags & 1) != 0;
+  };
+  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  if (is_cached()) GTEST_SKIP() << "this file system keeps its files in memory";
+
+  rlimit limit{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
+  std::array reads = {NvmRead{kPageSize - 3, 5}, NvmRead{1, 1}};
+  nvm->read_here_uncached(reads);
+  EXPECT_EQ(reads[0].data + reads[1].data, "aaabba");
+  reads = {NvmRead{kPageSize - 1, 2}, NvmRead{options.size - 1, 1}};
+  const rlimit none{0, limit.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &none), 0);
+  nvm->read_here_uncached(reads);
+  const Result<Bytes> single = loop.run(nvm->read_uncached(kPageSize - 2, 3));
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_EQ(reads[0].data + reads[1].data, Bytes("ab\0", 3));
+  EXPECT_EQ(single.value(), "aab");
+  EXPECT_FALSE(is_cached());
+}
 
 TEST_P(NvmModeTest, KeepsManyRunsAndReadsAnyRange) {
   Bytes expected(options.size, '\0');

@@ -276,6 +276,17 @@ Task<> DiskCheck::publish_loop() {
   }
 }
 
+// The record's roll call would be that successor's too, and must not count for this process.
+Task<Result<bool>> DiskCheck::has_successor_since_restore(uint64_t issued_in) {
+  if (!host_named(name_) || issued_in == 0 || issued_in == confirmed_after ||
+      issued_in == past_restore_)
+    co_return false;
+  const auto era = co_await registry_.era();
+  if (!era) co_return fail(era);
+  if (era->restore() != issued_in) past_restore_ = issued_in;
+  co_return era->restore() == issued_in;
+}
+
 // Starts from a fresh read each time, so it does not matter how an earlier swap ended.
 Task<bool> DiskCheck::publish_counter(std::optional<pb::RollCall> note, int retries) {
   const CommitCounter seen = published_;
@@ -284,10 +295,14 @@ Task<bool> DiskCheck::publish_counter(std::optional<pb::RollCall> note, int retr
   is_unbroken_ &= stored && counter_in(*stored) >= seen;
   if (!stored) co_return false;
   const pb::DiskRecord& record = *stored;
+  const Result<bool> has_successor = co_await has_successor_since_restore(record.issued_in());
+  is_unbroken_ &= has_successor.has_value();
+  if (!has_successor) co_return false;
   const CommitCounter disk = own_counter();
   const bool is_issued_twice =
       record.issued() == incarnation_ && issued_in_ && *issued_in_ != record.issued_in();
-  if (record.issued() > incarnation_ || is_issued_twice || counter_in(record) > disk) {
+  if (record.issued() > incarnation_ || is_issued_twice || *has_successor ||
+      counter_in(record) > disk) {
     machine_.rollback_marker.erase();  // It must not confirm this disk at the next start.
     co_await machine_.loop.halt(fmt::format(
         "another process has served as {} since this disk did, or has started on another disk; "

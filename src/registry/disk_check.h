@@ -60,6 +60,10 @@ class DiskCheck {
   // once it has waited. It is published, so that the loss of the disk does not cut that wait short.
   bool follows_another_machine = false;
 
+  // A host's StartState.confirmed_after. If the registry has issued an incarnation since a restore
+  // that this disk has not noted, then it went to another disk, however low it is.
+  uint64_t confirmed_after = 0;
+
   // Encodes each counter that is left for the pool, just before it is written. `is_unbroken` says
   // that the registry has answered each time since the last one, and has not gone back.
   std::function<pb::CommitCounter(CommitCounter, bool is_unbroken)> encode_for_pool;
@@ -125,6 +129,7 @@ class DiskCheck {
   Task<Result<pb::DiskRecord>> read_record();
   Task<Result<>> swap_record(pb::DiskRecord stored, pb::DiskRecord desired);
   Task<DiskVerdict> take_incarnation(uint32_t above);
+  Task<Result<bool>> has_successor_since_restore(uint64_t issued_in);
   void leave_for_pool(pb::DiskRecord& record);
   Task<bool> publish_counter(std::optional<pb::RollCall> note = {}, int retries = 2);
   Task<> publish_loop();
@@ -144,6 +149,7 @@ class DiskCheck {
   pb::Era era_;
   pb::RollCall roll_call_;
   std::optional<uint64_t> issued_in_;
+  uint64_t past_restore_ = 0;  // One that is known not to be the last.
   std::optional<CommitCounter> wanted_for_pool_;
   std::optional<pb::CommitCounter> for_pool_;  // Signed.
   bool is_unbroken_ = false;

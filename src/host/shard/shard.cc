@@ -38,6 +38,9 @@ constexpr auto kCostOfStartingAfresh =
     "If this host has ever used a pool, the VMs and pages that it has there, or the writes that it "
     "takes from now on, will be lost. Remove `has_pool = false` from its config instead. Otherwise "
     "nothing is lost.";
+constexpr auto kCostOfWiping =
+    "Every page on this disk is deleted. If etcd was restored from a backup that is not the host's "
+    "latest, this disk may be the current one; restore the latest instead.";
 constexpr auto kDiskInDoubt =
     "an operator: etcd was restored, and may have forgotten that this disk is out of date";
 
@@ -127,7 +130,6 @@ struct Shard::Parts {
   RunId run = RunId::confirmed;  // As it began.
   bool is_found_old = false;     // It lacks a change, though its counter has passed that.
   bool is_mixed = false;         // See StartState.
-  uint64_t confirmed_after = 0;  // Likewise.
   bool is_known_to_pool = false;
   bool has_new_incarnation = false;  // No rollback marker has vouched for this start.
   bool is_stepping_down = false;
@@ -139,6 +141,7 @@ struct Shard::Parts {
 
   Task<Result<>> gather_evidence();
   bool may_start_after_restore(const DiskEvidence& evidence);
+  bool may_wipe_disk(const DiskEvidence& evidence);
   Opinions opinions_in(const DiskEvidence& evidence) const;
   void check_branch(const DiskEvidence& evidence);
   void check_sent_note(const DiskEvidence& evidence);
@@ -215,6 +218,7 @@ Task<Result<>> Shard::Parts::gather_evidence() {
         wait.set(absent_since_restore(evidence));
         continue;
       }
+      if (!may_wipe_disk(evidence)) continue;
       wait.set(
           unlisted.value_or("etcd and all pool nodes but one, to recover after losing its disk"));
       if (!evidence.has_registry() || !evidence.has_all_but_one()) continue;
@@ -280,6 +284,18 @@ bool Shard::Parts::may_start_after_restore(const DiskEvidence& evidence) {
     return true;
   }
   return wait.take(pb::TRUST_DISK);
+}
+
+// For a disk that looks old. Without a pool, nothing keeps a restored etcd from issuing an
+// incarnation again. So a backup from before that can outrank the disk that has served since.
+bool Shard::Parts::may_wipe_disk(const DiskEvidence& evidence) {
+  if (options.has_pool || evidence.knows_pool() || index.vms().empty() ||
+      index.start_state().recovering() ||
+      !evidence.may_have_forgotten(index.start_state().confirmed_after()))
+    return true;
+  wait.set("an operator: its disk looks old, but only to an etcd that was restored",
+           pb::DISCARD_PAGES, kCostOfWiping);
+  return wait.take(pb::DISCARD_PAGES);
 }
 
 Shard::Parts::Opinions Shard::Parts::opinions_in(const DiskEvidence& evidence) const {
@@ -437,8 +453,9 @@ Task<Epoch> Shard::Parts::begin_epoch() {
   pb::HostChange::StartState& start_state = *change.mutable_start_state();
   start_state.set_boot(last_boot + 1);
   start_state.set_recovering(recovering);
-  confirmed_after = disk_check.issued_in().value_or(index.start_state().confirmed_after());
-  start_state.set_confirmed_after(confirmed_after);
+  disk_check.confirmed_after =
+      disk_check.issued_in().value_or(index.start_state().confirmed_after());
+  start_state.set_confirmed_after(disk_check.confirmed_after);
   start_state.set_follows_another_machine(disk_check.follows_another_machine);
   const pb::HostChange::StartState& earlier = index.start_state();
   start_state.set_is_stand_in(recovering || index_writer.is_stand_in());
@@ -689,7 +706,7 @@ Task<std::string> Shard::Parts::record_again(uint64_t restore) {
       !co_await pool->catalog.publish(machine.loop.now() + tuning::kStartRecordTimeout))
     co_return "two pool nodes, to record what it has in the pool";
   if (!co_await admission->sync_now() || is_stepping_down) co_return "etcd, to record its VMs";
-  confirmed_after = restore;
+  disk_check.confirmed_after = restore;
   co_await record_start_state({});
   co_return "";
 }
@@ -730,7 +747,7 @@ Future<> Shard::Parts::record_start_state(pb::HostChange::StartState start_state
   start_state.set_boot(index.start_state().boot());
   start_state.set_is_stand_in(index.start_state().is_stand_in());
   start_state.set_recovered_in(index.start_state().recovered_in());
-  start_state.set_confirmed_after(confirmed_after);
+  start_state.set_confirmed_after(disk_check.confirmed_after);
   start_state.set_follows_another_machine(disk_check.follows_another_machine);
   *change.mutable_start_state() = start_state;
   index_writer.append(change);

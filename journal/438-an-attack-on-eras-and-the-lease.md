@@ -24,7 +24,7 @@ Three of the six need a host without a pool, which the random simulations never 
 - **The lost fence.** Pools of two to five nodes; an empty or old disk, with or without a reboot; a restore or a cold start; the replaced daemon running, restarted or rebooted; two nodes joining; a second reboot of the node. None of 504 runs gave a stale page or an acknowledgement.
 - **The lagging member.** 18 runs of 18 passed.
 - **Without a pool,** a cold start on old disks still lets a replaced machine serve. A cold start cannot wait for an order, so `--take-over` now states that risk.
-- The mends of the third, fourth and fifth finds came after the review, and were not attacked.
+- The mends of the third, fourth and fifth finds came after the review. [A second one](#a-second-review-of-the-last-mends) attacked them.
 
 ## What held
 
@@ -53,3 +53,32 @@ Smaller forms of the first, third and fifth rows are in `take_over_faults_test.c
 - A machine is known by its `/etc/machine-id`, its name and its runtime folder. A clone that shares all three needs no `--take-over`, and waits out no lease.
 - A pool node of 0.1.0 does no roll call, and does not say that it may have lost a fence. Both fixes hold only once the pool is upgraded. No mixed cluster was run.
 - A connection is checked for the lease after its handshake and before its first request is read, so no queued request gets past it.
+
+## A second review, of the last mends
+
+Another independent review attacked the order for every recovery, the roll call's two notes, and the direct read of an unchanged page's copy. It mended its own finds, and nobody has attacked those mends.
+
+| What happens | Result | Cause | Mend |
+|---|---|---|---|
+| Without a pool, etcd forgets a host's reboots while that is cut off. Another machine takes over and writes. The first daemon, running or restarted, reaches etcd again | It gives a new client the old page, acknowledges writes, and stops its successor: 3 of 6 variants | Its incarnation is no lower, so it overwrote the record, and took the successor's roll call there for its own | A daemon stops if an incarnation was issued since a restore that its disk has not noted |
+| Without a pool, a host recovers after a restore, under a lower incarnation than its lost disk had. Then a backup of that disk's time is restored | The current disk is wiped before any order is asked for, so the right backup no longer helps | The abandoned record outranks the disk | Such a disk waits for `discard-pages` first |
+| A daemon has no descriptor to spare | The read-back goes through the cache, unnoticed | Each read opened the file again, and took any failure for a file system without direct I/O | One descriptor, opened at the start |
+
+The first two have one root: without a pool, nothing keeps incarnations rising across a restore. The tests are in `roll_call_faults_test.cc` and `nvm_file_test.cc`.
+The first mend costs one read of the era for each process whose record is from before the last restore.
+
+| What held | Runs |
+|---|---|
+| Without a pool: a kill, a power cut, a lost disk, a second restore, or a copy of the disk that returns later, at every 2 ms after the roll call's first note. No removed VM and no stale page | 225 |
+| The same with three pool nodes, at every 3 ms | 150 |
+| After a restore, a start on an empty disk loses power at every 2 ms, and an old disk returns. It never served | 60 |
+| An emptied etcd that claims to be new, with and without a pool: an empty disk, an old one, and a second machine beside a daemon that is cut off | 6 |
+| `host add` gives a forgotten host's number to another machine. The former daemon stops, or waits for an order after a reboot | 2 |
+
+The last three rows ran only after the mends, and only the first row is kept as a test. In the fourth, a host without a pool starts afresh on its empty disk, since no record of it is left.
+
+Only read:
+
+- A file system without direct I/O still answers the read-back from its cache, and says nothing. So does a kernel that wants buffers aligned to more than 512 bytes.
+- The wipe gets no wait if the abandoned backup is restored in the milliseconds in which a start takes its incarnation. Nor does it if a running daemon finds a change of its own incarnation there that it has not sent, and so marks its disk as old.
+- After a take-over and then a further restore, a replaced daemon without a pool can still inherit a roll call. `--take-over` states that risk.

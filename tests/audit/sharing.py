@@ -52,7 +52,10 @@ def borrower_attaches_last(rig):
         borrower = max(tenants, key=lambda name: rig.noted(name, "frames")[-1]["most"])
         tenants[borrower].process.send_signal(signal.SIGSTOP)
         during(rig.down("host/0"), 0.2, 12)
+        before = {access["id"] for access in rig.noted(borrower, "access")}
         tenants[borrower].process.send_signal(signal.SIGCONT)
+        # Or it might be stopped again at once, and the next daemon be blamed for that wait.
+        rig.wait_for("the borrower to go on", lambda: before <= {done["id"] for done in rig.noted(borrower, "done")})
 
 
 def guests_come_and_go(rig):

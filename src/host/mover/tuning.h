@@ -35,7 +35,7 @@ constexpr Duration kDamagedExtentRetryDelay = 2s;
 // share rises from none to the third. With fewer spare bytes a sweep reads more for each byte that
 // it gains, and swap-cache copies are dropped sooner. With more, more pages are in the pool.
 constexpr double kMinLocalSpareShare = 0.04;
-constexpr double kMaxLocalSpareShare = 0.08;
+constexpr double kMaxLocalSpareShare = 0.15;
 constexpr double kRoomyPoolFreeShare = 0.4;
 // With less than this share of the pool free, a host that has room takes its pages back.
 constexpr double kTakeBackBelowFreeShare = 0.1;

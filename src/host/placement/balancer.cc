@@ -14,7 +14,7 @@ constexpr double kMaxHarm = 0.002;
 // it has paid this much too much, it is protected until its average harm is back within the bound.
 constexpr Duration kHarmAllowance = 5ms;
 // A receiver must gain this many times what the lender loses, so that noise moves nothing.
-constexpr double kMinGainOverLoss = 1.3;
+constexpr double kMinGainOverLoss = 2;
 // In one round, a guest lends at most one part in this many of its entitlement.
 constexpr int64_t kStepsPerEntitlement = 128;
 // Its protection fades more slowly, since the misses that show harm may come seconds later.

@@ -13,10 +13,10 @@ constexpr uint32_t kMinBlocks = 32;
 // Victims come from this share of the resident pages. A smaller share means a longer search.
 constexpr uint32_t kResidentPerCandidate = 32;
 // A prefetched page is cheap to fetch again, so it is ranked as if it had been used this long ago.
-constexpr float kPrefetchAgeTurnovers = 1;
+constexpr float kPrefetchAgeTurnovers = 0.5;
 // But if it was last used this recently, the prefetch counts as a use. Otherwise an array that
 // would fit, and is read in order, could be evicted and prefetched without end.
-constexpr float kRefaultTurnovers = 1;
+constexpr float kRefaultTurnovers = 2;
 // Resident pages that are scanned for each that comes in. Each may cost a minor fault, which only a
 // saved miss repays. At less than one, pages could not all be scanned before they must leave.
 constexpr float kScansPerMiss = 2;

@@ -15,14 +15,14 @@ So a real VM had every page that it missed in the pool written again, changed or
 
 ## Figures
 
-A guest of 96 MiB reads at random, with 4 MiB of frames and most pages in the pool. This is one run of each, on a busy machine.
+A guest of 96 MiB reads at random, with 4 MiB of frames and most pages in the pool. These are two runs of each, on a busy machine.
 
 | MiB written | Before | After |
 |---|---|---|
-| As a thread | 0 | 0 |
-| Through KVM | 116 | 16 |
+| As a thread | 0, 7 | 0, 8 |
+| Through KVM | 116, 62 | 16, 12 |
 
-The last 16 MiB are not explained. In the simulator's test, none of 364 such pages kept its version before.
+What KVM still writes beyond a thread is not explained. In the simulator's test, none of 364 such pages kept its version before.
 
 We expected guests that do change their pages to pay for it. They gained. These runs of `servers` were side by side on an idle AMD VM, with 8 cores each, of one build with a switch.
 

@@ -42,3 +42,8 @@ On 12 scenarios of `sim space`, mean stall stayed at 10.6% and wear went from 3.
 - A page that a VM only reads now stays in the pool until it is promoted. The needless write used to bring it to local NVM, so such a VM may fault from the pool more often.
 - A changed page's eviction waits for a catalog. If the pool goes away, more resident pages have a copy there, and cannot be victims meanwhile.
 - `vms --guests kvm` has no figures. On 8 cores its warm-up took most of the 130 s allowed. Its first intervals stalled 5 to 9%, with or without the change, against 1% for threads.
+
+## Taken out again
+
+The change was committed, and then reverted. Its gain in wear rests on two runs beside other clusters, and was not confirmed in turn against its parent. It gained nothing certain in stall.
+Its costs were not measured, and one is to the main job: while the pool is away, more resident pages cannot be evicted. That cost, and the wait for a catalog, both go once a memory guest's overwrite no longer waits for the pool. Try it again then.

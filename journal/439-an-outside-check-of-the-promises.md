@@ -53,3 +53,19 @@ The 15 rows that the list marks as not checked still are. These faults were neve
 | Format 6 | The upgrading seeds above, in which the faults choose the order | No complaint |
 
 The retries of reads, hardware memory errors, a pool node's number, the etcd marker, the guards around QEMU and a guest's size under a lower quota were only read. Nothing was found.
+
+## A second run, at 7fb9b80e
+
+These ran side by side, at a load of 100 to 160 on 32 cores.
+
+| Check | Result |
+|---|---|
+| Seeds 70000001 to 70010000 | Two failed |
+| The planted bugs | All but one were caught |
+| The audit | No wrong answer and no loss. Its failures are below |
+
+- **Seed 70008208** reported a lost page beside a surviving copy. Both copies were on a replaced daemon and on a node that was being retired by force, as in [N982](bugs/982-n982-two-replaced-daemons-take-both-copies.md). The check had stopped looking at the retired node once it halted, and was mended.
+- **Seed 70004495** never ended a drain: three pool nodes of 1.5 MiB were full, with hosts that overbook threefold. No page was at risk. It was not compared with 0.1.0, and is among the known bugs.
+- **`bad-block-is-copied-as-zeros`** was caught by no seed. Ten scripted tests of `GoodRecords` fail with it. Why the seeds miss it now was not found out.
+- **`borrower_attaches_last`** blamed the daemon for a guest that the scenario itself had stopped four times in a row. The scenario was mended, and passes.
+- **`full_hosts_lose_disks`** ran out of time while it wrote every page, with `status` saying that the host was short of cores or disk.

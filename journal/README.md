@@ -86,6 +86,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [411 A memory guest notes its pages' versions](411-a-guest-notes-its-pages-versions.md) | The guest keeps each absent page's version, and every install checks it |
 | [412 Reading a copy back before an eviction](412-reading-a-copy-back-before-an-eviction.md) | An unchanged page leaves only once a stored copy has read right |
 | [427 Guards around QEMU: numbers shared with C, and kernels](427-guards-that-never-fired.md) | Numbers that are shared with C are checked against a C compiler, and only Linux 6.1.8 or later pages a guest |
+| [440 The handoff still pays, and the work around a fault is a small part of it](440-the-handoff-still-pays.md) | Nothing changed: no design gained more than 8%, and skipping the handoff lost |
 
 ## Placement
 
@@ -123,6 +124,8 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [345 A loop that starved its own queue](345-a-loop-that-starved-its-own-queue.md) | Endless input delayed posted callbacks by 12 s, and writes were refused; they now get half of the time |
 | [346 Three questions about reuse](346-three-questions-about-reuse.md) | A log is 19% faster in a storm; small gaps with direct I/O; `uneven` stalls because of its faults, not for room |
 | [347 `pingpong` against the older build](347-pingpong-against-the-older-build.md) | LRFU misses every page of a loop; eight options, of which the one that mends that costs real programs 31% more faults |
+| [443 Keeping a pool copy after a write fault](443-keeping-a-pool-copy-after-a-write-fault.md) | Built and taken out, until an overwrite no longer waits for the pool |
+| [444 Constants that did not lower stall](444-constants-that-did-not-lower-stall.md) | Less spare NVM, colder prefetches and readier loans gained nothing certain |
 
 ## Disks, sockets and the loop
 

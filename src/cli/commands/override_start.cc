@@ -50,7 +50,7 @@ void define_start_overrides(CLI::App& host) {
   define(host, pb::TRUST_CATALOG,
          "Let a host that lost its disk take back pool pages that it cannot prove current");
   define(host, pb::DISCARD_PAGES,
-         "Let a host that lost its disk give up the pool pages that it cannot recover");
+         "Let a host give up the pages that it cannot prove to be current");
 }
 
 }  // namespace tierswap

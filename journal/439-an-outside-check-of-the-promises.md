@@ -69,3 +69,5 @@ These ran side by side, at a load of 100 to 160 on 32 cores.
 - **`bad-block-is-copied-as-zeros`** was caught by no seed. Ten scripted tests of `GoodRecords` fail with it. Why the seeds miss it now was not found out.
 - **`borrower_attaches_last`** blamed the daemon for a guest that the scenario itself had stopped four times in a row. The scenario was mended, and passes.
 - **`full_hosts_lose_disks`** ran out of time while it wrote every page, with `status` saying that the host was short of cores or disk.
+- **`changed_limit`** ran twice, since two shares overlapped. One run passed, and the other ran out of time with the same complaint in `status`.
+- **`uneven_hosts`** showed N942, as expected. `full_and_undisturbed` was stopped before its end. The other 109 passed.

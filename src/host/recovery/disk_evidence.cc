@@ -79,6 +79,7 @@ std::vector<PoolNodeId> DiskEvidence::unheard() const {
 }
 
 bool DiskEvidence::may_have_forgotten(uint64_t confirmed_after) const {
+  if (!has_registry()) return false;  // The era is unknown, and every caller then waits for it.
   const bool is_new_host = std::max(disk_, furthest_) == CommitCounter{};
   if (is_new_host && era_.is_new_cluster()) return false;
   // A disk that lacks a known change is old, whatever else was forgotten.

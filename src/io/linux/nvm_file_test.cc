@@ -65,6 +65,8 @@ TEST_P(NvmModeTest, ReadsUnalignedRangesPastTheCacheEvenWithoutSpareDescriptors)
   std::array reads = {NvmRead{kPageSize - 3, 5}, NvmRead{1, 1}};
   nvm->read_here_uncached(reads);
   EXPECT_EQ(reads[0].data + reads[1].data, "aaabba");
+  // The sanitizer needs a descriptor the first time that it meets a type, so both calls come first.
+  EXPECT_EQ(loop.run(nvm->read_uncached(0, 2)).value(), "aa");
   reads = {NvmRead{kPageSize - 1, 2}, NvmRead{options.size - 1, 1}};
   const rlimit none{0, limit.rlim_max};
   ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &none), 0);

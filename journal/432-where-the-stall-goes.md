@@ -51,3 +51,14 @@ The shares of `servers` were within 1.6 points over its three runs. In the secon
 That is 1.55 times the time. Every answer was right. `chase-spare` gave no figure within the time that it was allowed.
 
 `vms-waking`, the held-out scenarios, and `steady` with swap disks were not run.
+
+## What all the fixes cost
+
+`servers` on the same kind of machine, three runs of each in turn. 93e5e120 has every fix, the read-back from the device and the stamps.
+
+| Mean stall, % | | | | Median |
+|---|---|---|---|---|
+| 0.1.0 | 1.56 | 1.58 | 1.62 | 1.58 |
+| 93e5e120 | 1.64 | 1.66 | 1.84 | 1.66 |
+
+That is 5% more, and outside the range of 0.1.0. The processors waited longer for their host in two of the later build's runs (10 and 9 s, against 1 to 6), but not in the first, which was also 5% worse. The cost was not split among the changes.

@@ -42,3 +42,7 @@ A daemon of `libvirt_migration_test` once could not listen again after a kill. I
 
 - not against the kernel. Where `ip_local_port_range` covers them, an outgoing connection took a dead daemon's port, and the restart failed. This was reproduced in a network namespace. `up` now keeps a bound socket on each port.
 - not for nodes that were added later, or are started after `up` has ended, or by tests that choose ports themselves. As root, each job now has a network namespace, which rules out all of these between tests.
+
+## On an idle machine
+
+`.ci/run` in a fresh clone of 93e5e120 took 8 min 41 s on 32 cores, with the packages installed and most objects in ccache. A run with an empty cache was not timed on an idle machine.

@@ -80,5 +80,15 @@ The last three rows ran only after the mends, and only the first row is kept as 
 Only read:
 
 - A file system without direct I/O still answers the read-back from its cache, and says nothing. So does a kernel that wants buffers aligned to more than 512 bytes.
-- The wipe gets no wait if the abandoned backup is restored in the milliseconds in which a start takes its incarnation. Nor does it if a running daemon finds a change of its own incarnation there that it has not sent, and so marks its disk as old.
 - After a take-over and then a further restore, a replaced daemon without a pool can still inherit a roll call. `--take-over` states that risk.
+
+## Two more ways to that wipe
+
+The second review saw them in the code, and sweeps then reproduced both (`BackupOfAnAbandonedHistory`).
+
+| The abandoned backup is restored | Runs that lost the disk | Mend |
+|---|---|---|
+| Between a start's look at the evidence and its new incarnation | 13 of 100 delays, 17 to 29 ms | The start compares the two eras, and waits for `discard-pages` |
+| Under a restarted daemon of the same incarnation, just as it makes the commit with the backup's number | 1 of 40 counts of writes | The daemon stops as if it had rebooted, and no longer marks its disk as old |
+
+A wait at the next start alone would not have done for the second: the mark is durable, so the right backup would no longer have helped.

@@ -301,19 +301,27 @@ Task<bool> DiskCheck::publish_counter(std::optional<pb::RollCall> note, int retr
   const CommitCounter disk = own_counter();
   const bool is_issued_twice =
       record.issued() == incarnation_ && issued_in_ && *issued_in_ != record.issued_in();
-  if (record.issued() > incarnation_ || is_issued_twice || *has_successor ||
-      counter_in(record) > disk) {
+  // A counter that says "unchanged" may be from a copy that only repeats this disk's last change.
+  uint64_t& highest_sent = machine_.rollback_marker.sent().commits_to_registry;
+  const CommitCounter held = counter_in(record);
+  const bool is_other_history =
+      on_other_history && held > CommitCounter{incarnation_, highest_sent} && !held.is_unchanged();
+  // A backup may be of a history that was abandoned, so the next start must judge this disk.
+  bool is_from_backup = false;
+  if (is_other_history && held <= disk) {
+    const auto era = co_await registry_.era();
+    if (!era) co_return false;
+    is_from_backup = is_restored_since(record.roll_call(), *era);
+  }
+  if (record.issued() > incarnation_ || is_issued_twice || *has_successor || held > disk ||
+      is_from_backup) {
     machine_.rollback_marker.erase();  // It must not confirm this disk at the next start.
     co_await machine_.loop.halt(fmt::format(
         "another process has served as {} since this disk did, or has started on another disk; "
         "run only one of them",
         name_));
   }
-  // A counter that says "unchanged" may be from a copy that only repeats this disk's last change.
-  uint64_t& highest_sent = machine_.rollback_marker.sent().commits_to_registry;
-  if (const CommitCounter held = counter_in(record);
-      on_other_history && held > CommitCounter{incarnation_, highest_sent} &&
-      !held.is_unchanged()) {
+  if (is_other_history) {
     on_other_history(held);
     co_return false;
   }

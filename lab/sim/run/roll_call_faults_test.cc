@@ -71,6 +71,59 @@ TEST(BackupOfAnAbandonedHistory, WipesNoDiskWithoutAnOrder) {
   EXPECT_EQ(host.read_as_new_client(), 2);
 }
 
+// The host has recovered on an empty disk, after etcd forgot the reboots of its lost one.
+struct TwoHistories : WithoutPool {
+  explicit TwoHistories(int forgotten_reboots) {
+    reboot_first(forgotten_reboots);
+    abandoned = world.etcd.keys;
+    first.lose_power();
+    first.computer.disk.restore({});
+    world.etcd.restore(backup);
+    recover_and_write(first, 2);
+  }
+  void expect_page_after_restoring(const Etcd::Keys& latest) {
+    first.lose_power();
+    world.etcd.restore(latest);
+    first.start();
+    world.run_for(5s);
+    ASSERT_TRUE(first.shard->override_start(pb::TRUST_DISK)) << first.shard->status().waiting_for();
+    ASSERT_TRUE(first.comes_up());
+    world.run_for(3s);
+    EXPECT_EQ(first.read_as_new_client(), 2);
+  }
+
+  Etcd::Keys abandoned;
+};
+
+// Both disks have one incarnation, so one of these writes has the number of the backup's last.
+TEST(BackupOfAnAbandonedHistory, WipesNoDiskOfARunningDaemon) {
+  for (int writes = 0; writes < 40; ++writes) {
+    SCOPED_TRACE(fmt::format("after {} writes", writes));
+    TwoHistories run(1);
+    run.first.start();
+    ASSERT_TRUE(run.first.comes_up());
+    for (int i = 0; i < writes; ++i) ASSERT_TRUE(run.first.write(2));
+    const Etcd::Keys latest = run.world.etcd.keys;
+    run.world.etcd.restore(run.abandoned);
+    EXPECT_FALSE(run.first.write(2));
+    run.expect_page_after_restoring(latest);
+  }
+}
+
+TEST(BackupOfAnAbandonedHistory, WipesNoDiskOfAStartingDaemon) {
+  for (Duration delay = 0ms; delay < 100ms; delay += 1ms) {
+    SCOPED_TRACE(fmt::format("after {} ms", delay / 1ms));
+    TwoHistories run(2);
+    const Etcd::Keys latest = run.world.etcd.keys;
+    run.first.lose_power();
+    run.first.start();
+    run.world.run_for(delay);
+    run.world.etcd.restore(run.abandoned);
+    run.world.run_for(5s);
+    run.expect_page_after_restoring(latest);
+  }
+}
+
 TEST(OldDiskWithoutAPool, IsWipedOnAnOrderAfterARestore) {
   WithoutPool run;
   Rival& host = run.first;

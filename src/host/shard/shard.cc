@@ -41,6 +41,8 @@ constexpr auto kCostOfStartingAfresh =
 constexpr auto kCostOfWiping =
     "Every page on this disk is deleted. If etcd was restored from a backup that is not the host's "
     "latest, this disk may be the current one; restore the latest instead.";
+constexpr auto kDiskLooksOld =
+    "an operator: its disk looks old, but only to an etcd that was restored";
 constexpr auto kDiskInDoubt =
     "an operator: etcd was restored, and may have forgotten that this disk is out of date";
 
@@ -142,6 +144,8 @@ struct Shard::Parts {
   Task<Result<>> gather_evidence();
   bool may_start_after_restore(const DiskEvidence& evidence);
   bool may_wipe_disk(const DiskEvidence& evidence);
+  bool has_only_copy_of_vms();
+  Task<> await_order(std::string what, pb::Remedy remedy, std::string cost);
   Opinions opinions_in(const DiskEvidence& evidence) const;
   void check_branch(const DiskEvidence& evidence);
   void check_sent_note(const DiskEvidence& evidence);
@@ -289,13 +293,20 @@ bool Shard::Parts::may_start_after_restore(const DiskEvidence& evidence) {
 // For a disk that looks old. Without a pool, nothing keeps a restored etcd from issuing an
 // incarnation again. So a backup from before that can outrank the disk that has served since.
 bool Shard::Parts::may_wipe_disk(const DiskEvidence& evidence) {
-  if (options.has_pool || evidence.knows_pool() || index.vms().empty() ||
-      index.start_state().recovering() ||
+  if (!has_only_copy_of_vms() || evidence.knows_pool() ||
       !evidence.may_have_forgotten(index.start_state().confirmed_after()))
     return true;
-  wait.set("an operator: its disk looks old, but only to an etcd that was restored",
-           pb::DISCARD_PAGES, kCostOfWiping);
+  wait.set(kDiskLooksOld, pb::DISCARD_PAGES, kCostOfWiping);
   return wait.take(pb::DISCARD_PAGES);
+}
+
+bool Shard::Parts::has_only_copy_of_vms() {
+  return !options.has_pool && !index.vms().empty() && !index.start_state().recovering();
+}
+
+Task<> Shard::Parts::await_order(std::string what, pb::Remedy remedy, std::string cost) {
+  for (wait.set(std::move(what), remedy, std::move(cost)); !wait.take(remedy);)
+    co_await machine.loop.sleep(tuning::kDiskEvidencePollInterval);
 }
 
 Shard::Parts::Opinions Shard::Parts::opinions_in(const DiskEvidence& evidence) const {
@@ -427,11 +438,13 @@ Task<Epoch> Shard::Parts::begin_epoch() {
   disk_check.follows_another_machine = index.start_state().follows_another_machine();
   const DiskVerdict verdict = co_await examine_disk();
   const bool recovering = verdict.lost_data || is_found_old || index.start_state().recovering();
-  if (!recovering && checked_after && disk_check.issued_in() &&
-      disk_check.issued_in() != checked_after) {
-    rare_path<"host: etcd is restored just after it has confirmed a disk">();
-    for (wait.set(kDiskInDoubt, pb::TRUST_DISK, kCostOfTrust); !wait.take(pb::TRUST_DISK);)
-      co_await machine.loop.sleep(tuning::kDiskEvidencePollInterval);
+  if (checked_after && disk_check.issued_in() && disk_check.issued_in() != checked_after) {
+    if (!recovering) {
+      rare_path<"host: etcd is restored just after it has confirmed a disk">();
+      co_await await_order(kDiskInDoubt, pb::TRUST_DISK, kCostOfTrust);
+    } else if (has_only_copy_of_vms() && !is_known_to_pool) {
+      co_await await_order(kDiskLooksOld, pb::DISCARD_PAGES, kCostOfWiping);
+    }
   }
   if (recovering) spdlog::warn("this disk is old or empty; recovering what the pool holds");
   if (recovering && callbacks.on_recovery) {

@@ -178,6 +178,25 @@ class MountTest(unittest.TestCase):
 
         wait_until(lambda: problems() & {"POOL_DISK_FAILED", "POOL_NODE_DOWN"}, problems)
 
+    @unittest.skipUnless(os.geteuid() == 0 and shutil.which("mkfs.ext4"), "needs root and mkfs.ext4")
+    def test_a_file_system_that_ignores_direct_io_is_refused(self) -> None:
+        self.move_to_a_mount("host/0")
+        slot, data = self.empty_slot(), self.node["data"]
+        run("mkfs.ext4", "-q", slot)
+        if run(*PRIVATELY, "sh", "-c", f"mount {slot} {data} && cp {self.disk}/nvm0 {data} && umount {data}", check=False).returncode:
+            self.skipTest("ext4 cannot be mounted")
+        self.assertIn("has no direct I/O", self.refusal(self.with_mount("-o", "data=journal", slot)))
+        wait_until(lambda: is_unmounted(slot), "the disk to be unmounted")
+        self.serve(self.with_mount(slot))
+        self.assertEqual(self.read(), CONTENTS)
+
+    def test_a_file_system_in_memory_needs_no_direct_io(self) -> None:
+        """ramfs lacks it on every kernel, as tmpfs does on Linux 6.1."""
+        self.move_to_a_mount("host/0")
+        data = self.node["data"]
+        self.serve([*PRIVATELY, "sh", "-c", f"mount -t ramfs new {data} && cp {self.disk}/nvm0 {data} && exec {shlex.join(self.plain)}"])
+        self.assertEqual(self.read(), CONTENTS)
+
     def test_an_emptied_disk_recovers_by_itself(self):
         self.move_to_a_mount("host/0")
         (self.disk / "nvm0").unlink()

@@ -108,17 +108,18 @@ class Ring {
 
 }  // namespace
 
-SectorBuffer::SectorBuffer(uint64_t offset, uint64_t length)
+SectorBuffer::SectorBuffer(uint64_t offset, uint64_t length, uint64_t sector_size)
     : offset_(offset),
       length_(length),
-      storage_(std::make_unique_for_overwrite<char[]>(length + 3 * kSectorSize)) {}
+      sector_size_(sector_size),
+      storage_(std::make_unique_for_overwrite<char[]>(length + 3 * sector_size)) {}
 
-uint64_t SectorBuffer::lead() const { return offset_ % kSectorSize; }
+uint64_t SectorBuffer::lead() const { return offset_ % sector_size_; }
 
 std::span<char> SectorBuffer::all() const {
   const auto address = reinterpret_cast<uintptr_t>(storage_.get());
-  return {storage_.get() + (round_up(address, kSectorSize) - address),
-          round_up(lead() + length_, kSectorSize)};
+  return {storage_.get() + (round_up(address, sector_size_) - address),
+          round_up(lead() + length_, sector_size_)};
 }
 
 int read_fully(int file, uint64_t offset, std::span<char> into) {
@@ -126,11 +127,11 @@ int read_fully(int file, uint64_t offset, std::span<char> into) {
   return transfer(::preadv, file, offset, {&whole, 1});
 }
 
-bool read_together(int file, std::span<NvmRead*> reads, Callback meanwhile) {
+bool read_together(int file, std::span<NvmRead*> reads, uint64_t sector_size, Callback meanwhile) {
   std::vector<SectorBuffer> buffers;
   std::vector<Run> runs;
   for (const NvmRead* read : reads) {
-    const SectorBuffer& buffer = buffers.emplace_back(read->offset, read->length);
+    const SectorBuffer& buffer = buffers.emplace_back(read->offset, read->length, sector_size);
     const std::span<char> all = buffer.all();
     runs.push_back({buffer.offset(), buffer.offset() + all.size(), {{all.data(), all.size()}}});
   }

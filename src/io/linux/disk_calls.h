@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 
+#include "base/limits.h"
 #include "io/nvm.h"
 
 namespace tierswap {
@@ -11,7 +12,7 @@ namespace tierswap {
 // Memory for the whole sectors around a range of a file, aligned as direct I/O requires.
 class SectorBuffer {
  public:
-  SectorBuffer(uint64_t offset, uint64_t length);
+  SectorBuffer(uint64_t offset, uint64_t length, uint64_t sector_size = kSectorSize);
 
   uint64_t offset() const { return offset_ - lead(); }
   std::span<char> all() const;
@@ -22,6 +23,7 @@ class SectorBuffer {
 
   uint64_t offset_;
   uint64_t length_;
+  uint64_t sector_size_;
   std::unique_ptr<char[]> storage_;
 };
 
@@ -29,7 +31,7 @@ class SectorBuffer {
 int read_fully(int file, uint64_t offset, std::span<char> into);
 
 // Fills in the data of those that succeed. False if the kernel does not permit io_uring.
-bool read_together(int file, std::span<NvmRead*> reads, Callback meanwhile);
+bool read_together(int file, std::span<NvmRead*> reads, uint64_t sector_size, Callback meanwhile);
 
 // Writes that follow each other in the file share a system call.
 int write_all(int file, std::span<NvmWrite> writes, bool direct);

@@ -1,7 +1,9 @@
 #include "io/linux/nvm_file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/uio.h>
 
 #include <atomic>
@@ -26,13 +28,17 @@ void answer(Loop& loop, Promise<T> promise, std::type_identity_t<T> result, Dura
           });
 }
 
+Fd reopen(const Fd& file, int flags) {
+  return Fd(::open(("/proc/self/fd/" + std::to_string(file.get())).c_str(), flags | O_CLOEXEC));
+}
+
 class NvmFile final : public Nvm {
  public:
-  NvmFile(LinuxLoop& loop, NvmFileOptions options, Fd file, const struct stat& found)
+  NvmFile(LinuxLoop& loop, NvmFileOptions options, Fd file, Fd uncached, const struct stat& found)
       : loop_(loop),
         options_(std::move(options)),
         file_(std::move(file)),
-        direct_(reopen(O_RDONLY | O_DIRECT)),
+        uncached_(std::move(uncached)),
         found_size_(found.st_size),
         // Someone who wants a sparse file makes it beforehand, without any blocks.
         was_new_(found.st_blocks == 0 || ::access(blank_mark_of(options_.path).c_str(), F_OK) == 0),
@@ -50,7 +56,7 @@ class NvmFile final : public Nvm {
     const Promise<Result<Bytes>> promise;
     if (!holds(offset, length)) {
       promise.set(fail(Code::invalid, "a read beyond the end of " + options_.path.native()));
-    } else if (!is_accepted_ && offset + length > found_size_) {
+    } else if (lacks(offset, length)) {
       readers_.run([=, this] {
         return answering(promise, read_with_zeros_added(offset, length), options_.read_latency);
       });
@@ -67,7 +73,7 @@ class NvmFile final : public Nvm {
   }
 
   Future<Result<Bytes>> read_uncached(uint64_t offset, uint64_t length) override {
-    if (options_.direct || !is_accepted_ || !holds(offset, length)) return read(offset, length);
+    if (!holds(offset, length) || lacks(offset, length)) return read(offset, length);
     const Promise<Result<Bytes>> promise;
     readers_.run([=, this] {
       return answering(promise, read_past_cache(offset, length), options_.read_latency);
@@ -83,21 +89,21 @@ class NvmFile final : public Nvm {
       if (read.data.empty()) uncached.push_back(&read);
     }
     const bool were_read =
-        uncached.empty() || (options_.io_uring &&
-                             read_together(file_.get(), uncached, std::exchange(meanwhile, [] {})));
+        uncached.empty() || (options_.io_uring && read_together(file_.get(), uncached, kSectorSize,
+                                                                std::exchange(meanwhile, [] {})));
     if (!were_read) {
       uncached[0]->data = read_blocking(uncached[0]->offset, uncached[0]->length).value_or(Bytes());
     }
     add_read_latency(std::move(meanwhile));
   }
 
-  // What the batch leaves out is read singly: io_uring may be missing, or the sectors larger.
+  // What the batch leaves out is read singly: io_uring may be missing, or the last page short.
   void read_here_uncached(std::span<NvmRead> reads) override {
     std::vector<NvmRead*> within;
     for (NvmRead& read : reads) {
       if (holds(read.offset, read.length)) within.push_back(&read);
     }
-    if (direct_ && options_.io_uring) read_together(direct_.get(), within, [] {});
+    if (options_.io_uring) read_together(uncached_.get(), within, kPageSize, [] {});
     for (NvmRead* read : within) {
       if (read->data.empty())
         read->data = read_past_cache(read->offset, read->length).value_or(Bytes());
@@ -125,6 +131,10 @@ class NvmFile final : public Nvm {
     return offset <= size() && length <= size() - offset;
   }
 
+  bool lacks(uint64_t offset, uint64_t length) const {
+    return !is_accepted_ && offset + length > found_size_;
+  }
+
   void add_read_latency(Callback meanwhile) const {
     const Time done = loop_.now() + options_.read_latency;
     meanwhile();
@@ -150,7 +160,7 @@ class NvmFile final : public Nvm {
 
   // Through a descriptor without direct I/O, since a crash may have left the end anywhere.
   Result<> grow() const {
-    const Fd buffered = reopen(O_RDWR);
+    const Fd buffered = reopen(file_, O_RDWR);
     if (!buffered) return failed("open", errno);
     return extend_file(buffered, options_.path, found_size_, size());
   }
@@ -158,15 +168,11 @@ class NvmFile final : public Nvm {
   Result<Bytes> read_with_zeros_added(uint64_t offset, uint64_t length) const {
     Bytes bytes(length, '\0');
     if (offset >= found_size_) return bytes;
-    const Fd buffered = reopen(O_RDONLY);
+    const Fd buffered = reopen(file_, O_RDONLY);
     if (!buffered) return failed("open", errno);
     const auto present = std::span(bytes).first(found_size_ - offset);
     if (const int error = read_fully(buffered.get(), offset, present)) return failed("read", error);
     return bytes;
-  }
-
-  Fd reopen(int flags) const {
-    return Fd(::open(("/proc/self/fd/" + std::to_string(file_.get())).c_str(), flags | O_CLOEXEC));
   }
 
   // Asking for the file's times too would make the kernel keep them more exactly, at each write.
@@ -208,15 +214,13 @@ class NvmFile final : public Nvm {
     return bytes;
   }
 
-  // In whole pages, which any device takes. Some file systems have no direct I/O at all.
+  // In whole pages, which any device takes. The file may end within the last one.
   Result<Bytes> read_past_cache(uint64_t offset, uint64_t length) const {
-    const uint64_t first = offset - offset % kPageSize;
-    const SectorBuffer pages(first, round_up(offset + length, kPageSize) - first);
-    if (!direct_ || !holds(first, pages.all().size())) return read_blocking(offset, length);
-    const int error = read_fully(direct_.get(), first, pages.all());
-    if (error == EINVAL) return read_blocking(offset, length);
-    if (error != 0) return failed("read", error);
-    return Bytes(pages.all().data() + (offset - first), length);
+    const SectorBuffer pages(offset, length, kPageSize);
+    const ssize_t got = ::pread(uncached_.get(), pages.all().data(), pages.all().size(),
+                                static_cast<off_t>(pages.offset()));
+    if (got < 0) return failed("read", errno);
+    return contents(pages, pages.offset() + got < offset + length ? EIO : 0);
   }
 
   Result<Bytes> contents(const SectorBuffer& sectors, int error) const {
@@ -239,7 +243,7 @@ class NvmFile final : public Nvm {
   LinuxLoop& loop_;
   const NvmFileOptions options_;
   const Fd file_;
-  const Fd direct_;  // Opened once, so that a lack of descriptors sends no read to the cache.
+  const Fd uncached_;  // Opened once, so that a lack of descriptors sends no read to the cache.
   const uint64_t found_size_;
   const bool was_new_;
   std::atomic<bool> is_accepted_ = false;  // The node has written to it.
@@ -260,6 +264,29 @@ Result<> bypass_cache(int file, const std::filesystem::path& path) {
   return {};
 }
 
+// A descriptor through which reads of whole pages show what the medium holds. Some file systems
+// accept O_DIRECT and use their cache all the same: ext4 with data=journal, which says so if asked,
+// and those releases of ZFS that do not answer.
+Result<Fd> open_uncached(const Fd& file, const std::filesystem::path& path) {
+  constexpr auto kZfsMagic = 0x2fc12fc1;
+  struct statfs system{};
+  struct statx about{};
+  if (::fstatfs(file.get(), &system) != 0 ||
+      ::statx(file.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &about) != 0) {
+    return fail_errno("cannot examine " + path.native());
+  }
+  const bool cache_is_medium = system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC;
+  Fd uncached = reopen(file, cache_is_medium ? O_RDONLY : O_RDONLY | O_DIRECT);
+  if (!uncached && errno != EINVAL) return fail_errno("cannot open " + path.native());
+  const bool is_ignored = (about.stx_mask & STATX_DIOALIGN) != 0 ? about.stx_dio_offset_align == 0
+                                                                 : system.f_type == kZfsMagic;
+  if (uncached && (cache_is_medium || !is_ignored)) return uncached;
+  return fail(Code::invalid,
+              "the file system of " + path.native() +
+                  " has no direct I/O, so its cache would hide damage on the drive; move the data "
+                  "folder to XFS, or to ext4 without data=journal");
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Nvm>> open_nvm_file(LinuxLoop& loop, const NvmFileOptions& options) {
@@ -274,10 +301,12 @@ Result<std::unique_ptr<Nvm>> open_nvm_file(LinuxLoop& loop, const NvmFileOptions
       return fail(direct);
     }
   }
+  Result<Fd> uncached = open_uncached(*file, options.path);
+  if (!uncached) return fail(uncached);
   struct stat found{};
   if (::fstat(file->get(), &found) != 0)
     return fail_errno("cannot examine " + options.path.native());
-  return std::make_unique<NvmFile>(loop, options, std::move(*file), found);
+  return std::make_unique<NvmFile>(loop, options, std::move(*file), std::move(*uncached), found);
 }
 
 }  // namespace tierswap

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/statfs.h>
 
 #include <fstream>
 #include <random>
@@ -76,6 +78,27 @@ TEST_P(NvmModeTest, ReadsUnalignedRangesPastTheCacheEvenWithoutSpareDescriptors)
   EXPECT_EQ(reads[0].data + reads[1].data, Bytes("ab\0", 3));
   EXPECT_EQ(single.value(), "aab");
   EXPECT_FALSE(is_cached());
+}
+
+TEST_P(NvmModeTest, ReadsAShortLastPagePastTheCacheEvenBeforeItsFirstWrite) {
+  options.may_grow = true;
+  const uint64_t last_page = std::exchange(options.size, options.size + kSectorSize);
+  ASSERT_TRUE(loop.run(open().value()->persist({{last_page, Bytes(kSectorSize, 'z')}})));
+  const auto nvm = open().value();
+  const auto reaches_device = [&](uint64_t offset, const Bytes& expected) {
+    EXPECT_EQ(read(*nvm, offset, 1), expected);  // Now the cache has it, if there is one.
+    rusage before{}, after{};
+    ::getrusage(RUSAGE_SELF, &before);
+    EXPECT_EQ(loop.run(nvm->read_uncached(offset, 1)).value(), expected);
+    ::getrusage(RUSAGE_SELF, &after);
+    return after.ru_inblock > before.ru_inblock;
+  };
+  struct statfs system{};
+  ASSERT_EQ(::statfs(options.path.c_str(), &system), 0);
+  const bool has_device = system.f_type != TMPFS_MAGIC;
+  EXPECT_EQ(reaches_device(0, Bytes(1, '\0')), has_device);
+  ASSERT_TRUE(loop.run(nvm->persist({{0, Bytes(kSectorSize, 'x')}})));
+  EXPECT_EQ(reaches_device(options.size - 1, "z"), has_device);
 }
 
 TEST_P(NvmModeTest, KeepsManyRunsAndReadsAnyRange) {

@@ -2,23 +2,29 @@
 
 #include <openssl/evp.h>
 
-#include <memory>
-
 #include "base/result.h"
 
 namespace tierswap {
 
-Digest digest_of(std::initializer_list<ByteView> parts) {
+Digester::Digester() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
   static const EVP_MD* const sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
-                                                                        EVP_MD_CTX_free);
-  bool worked = EVP_DigestInit_ex2(context.get(), sha256, nullptr) == 1;
-  for (const ByteView part : parts)
-    worked = worked && EVP_DigestUpdate(context.get(), part.data(), part.size()) == 1;
+  ensure(EVP_DigestInit_ex2(context_.get(), sha256, nullptr) == 1, "OpenSSL has SHA-256");
+}
+
+void Digester::add(ByteView part) {
+  ensure(EVP_DigestUpdate(context_.get(), part.data(), part.size()) == 1, "a digest takes input");
+}
+
+Digest Digester::finish() {
   Digest digest;
-  ensure(worked && EVP_DigestFinal_ex(context.get(), digest.data(), nullptr) == 1,
-         "OpenSSL has SHA-256");
+  ensure(EVP_DigestFinal_ex(context_.get(), digest.data(), nullptr) == 1, "a digest ends once");
   return digest;
+}
+
+Digest digest_of(std::initializer_list<ByteView> parts) {
+  Digester digester;
+  for (const ByteView part : parts) digester.add(part);
+  return digester.finish();
 }
 
 }  // namespace tierswap

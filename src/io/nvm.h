@@ -62,6 +62,10 @@ class Nvm {
   // Writing part of a 4 KiB block that cannot be read fails with `corrupt`, before any sync. Only
   // after that failure may the caller try again, with whole blocks.
   virtual Future<Result<>> persist(std::vector<NvmWrite> writes) = 0;
+  // The same, for a caller that keeps the writes in case it must try again.
+  virtual Future<Result<>> persist_shared(std::shared_ptr<const std::vector<NvmWrite>> writes) {
+    return persist(*std::exchange(writes, nullptr));
+  }
 };
 
 }  // namespace tierswap

@@ -1,5 +1,5 @@
 // The interface to signatures. A connection shows who is speaking, and a signature shows who made a
-// statement that another node passes on or has kept. Only the node's loop calls it.
+// statement that another node passes on or has kept. Any thread may sign and verify.
 #pragma once
 
 #include <string>

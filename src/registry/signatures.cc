@@ -32,12 +32,17 @@ enum class Kind : uint8_t {
 };
 
 // The same bytes on every node, although a map has no order.
+void encode_to(google::protobuf::io::ZeroCopyOutputStream& stream,
+               const google::protobuf::MessageLite& message) {
+  google::protobuf::io::CodedOutputStream out(&stream);
+  out.SetSerializationDeterministic(true);
+  message.SerializeToCodedStream(&out);
+}
+
 Bytes encoding_of(const google::protobuf::MessageLite& message) {
   Bytes bytes(message.ByteSizeLong(), '\0');
   google::protobuf::io::ArrayOutputStream array(bytes.data(), static_cast<int>(bytes.size()));
-  google::protobuf::io::CodedOutputStream out(&array);
-  out.SetSerializationDeterministic(true);
-  message.SerializeWithCachedSizes(&out);
+  encode_to(array, message);
   return bytes;
 }
 
@@ -59,12 +64,26 @@ Bytes digest_of_head(const pb::Catalog& catalog) {
   return digest_for(Kind::catalog, encoding_of(head));
 }
 
+// As digest_for() would make it, but a segment is too long to be copied for that.
 Bytes digest_of_put(const pb::Request& put) {
-  const std::array<uint32_t, 2> heading{put.owner(), put.body_case()};
-  return digest_for(Kind::put, view_of(heading),
-                    put.has_put_segment()      ? encoding_of(put.put_segment())
-                    : put.has_refill_segment() ? encoding_of(put.refill_segment())
-                                               : encoding_of(put.put_catalog()));
+  struct Sink : google::protobuf::io::CopyingOutputStream, Digester {
+    bool Write(const void* bytes, int size) override {
+      add(ByteView(static_cast<const char*>(bytes), size));
+      return true;
+    }
+  } sink;
+  sink.add(view_of(Kind::put));
+  sink.add(view_of(std::array<uint32_t, 2>{put.owner(), put.body_case()}));
+  google::protobuf::io::CopyingOutputStreamAdaptor stream(&sink);
+  if (put.has_put_segment()) {
+    encode_to(stream, put.put_segment());
+  } else if (put.has_refill_segment()) {
+    encode_to(stream, put.refill_segment());
+  } else {
+    encode_to(stream, put.put_catalog());
+  }
+  stream.Flush();
+  return Bytes(view_of(sink.finish()));
 }
 
 // These fields and no others, so that a build which does not know a later one can still check it.

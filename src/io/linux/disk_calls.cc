@@ -148,13 +148,13 @@ bool read_together(int file, std::span<NvmRead*> reads, uint64_t sector_size, Ca
   return ring.is_open();
 }
 
-int write_all(int file, std::span<NvmWrite> writes, bool direct) {
+int write_all(int file, std::span<const NvmWrite> writes, bool direct) {
   std::vector<Run> runs;
   std::vector<SectorBuffer> copies;
-  for (NvmWrite& write : writes) {
+  for (const NvmWrite& write : writes) {
     if (runs.empty() || runs.back().end != write.offset)
       runs.push_back({write.offset, write.offset});
-    std::span<char> bytes = write.data;
+    std::span bytes(const_cast<char*>(write.data.data()), write.data.size());  // As iovec wants.
     if (direct) {
       bytes = copies.emplace_back(write.offset, bytes.size()).all();
       std::ranges::copy(write.data, bytes.begin());
@@ -179,7 +179,7 @@ int write_all(int file, std::span<NvmWrite> writes, bool direct) {
   return 0;
 }
 
-int write_and_sync(int file, std::span<NvmWrite> writes, bool direct) {
+int write_and_sync(int file, std::span<const NvmWrite> writes, bool direct) {
   if (const int error = write_all(file, writes, direct)) return error;
   return ::fdatasync(file) == 0 ? 0 : errno;
 }

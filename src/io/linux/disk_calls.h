@@ -34,7 +34,7 @@ int read_fully(int file, uint64_t offset, std::span<char> into);
 bool read_together(int file, std::span<NvmRead*> reads, uint64_t sector_size, Callback meanwhile);
 
 // Writes that follow each other in the file share a system call.
-int write_all(int file, std::span<NvmWrite> writes, bool direct);
-int write_and_sync(int file, std::span<NvmWrite> writes, bool direct);
+int write_all(int file, std::span<const NvmWrite> writes, bool direct);
+int write_and_sync(int file, std::span<const NvmWrite> writes, bool direct);
 
 }  // namespace tierswap

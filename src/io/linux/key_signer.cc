@@ -4,6 +4,7 @@
 #include <openssl/x509.h>
 
 #include <map>
+#include <mutex>
 
 #include "io/linux/tls_context.h"
 #include "io/linux/tuning.h"
@@ -40,8 +41,8 @@ class KeySigner final : public Signer {
       : keys_(std::move(keys)), authority_(std::move(authority)) {}
 
   Bytes sign(ByteView statement) override {
-    const SSL_CTX* own = keys_->recent_context().native_handle();
-    EVP_PKEY* key = SSL_CTX_get0_privatekey(own);
+    const auto [own, certificate] = identity();
+    EVP_PKEY* key = SSL_CTX_get0_privatekey(own.get());
     const Bytes text = signed_form(statement);
     const DigestContext context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
     size_t size = EVP_PKEY_get_size(key);
@@ -50,18 +51,19 @@ class KeySigner final : public Signer {
                EVP_DigestSign(context.get(), reinterpret_cast<unsigned char*>(made.data()), &size,
                               start_of(text), text.size()) == 1,
            "a key that TLS accepts can sign");
-    return with_length(SSL_CTX_get0_certificate(own)) + made.substr(0, size);
+    return certificate + made.substr(0, size);
   }
 
   bool verify(const std::string& name, ByteView statement, ByteView signature) override {
     if (signature.size() < kLengthBytes || signature.size() > kMaxSignatureBytes) return false;
     const size_t length = start_of(signature)[0] | start_of(signature)[1] << 8;
     if (length > signature.size() - kLengthBytes) return false;
-    const Certificate* certificate = certified(signature.substr(kLengthBytes, length));
+    const std::optional<Certificate> certificate =
+        certified(signature.substr(kLengthBytes, length));
     const ByteView made = signature.substr(kLengthBytes + length);
     const Bytes text = signed_form(statement);
     const DigestContext context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-    const bool is_right = certificate != nullptr && certificate->name() == name &&
+    const bool is_right = certificate && certificate->name() == name &&
                           EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr,
                                                X509_get0_pubkey(certificate->native())) == 1 &&
                           EVP_DigestVerify(context.get(), start_of(made), made.size(),
@@ -71,19 +73,37 @@ class KeySigner final : public Signer {
   }
 
  private:
-  // Null unless the authority has issued it.
-  const Certificate* certified(ByteView encoded) {
-    if (const auto known = known_.find(encoded); known != known_.end()) return &known->second;
-    const unsigned char* at = start_of(encoded);
-    const std::shared_ptr<X509> parsed(d2i_X509(nullptr, &at, std::ssize(encoded)), X509_free);
-    if (!parsed || at != start_of(encoded) + encoded.size()) return nullptr;
-    const Certificate certificate(parsed.get());
-    if (!certificate.is_signed_by(authority_)) return nullptr;
-    if (known_.size() == tuning::kMaxKnownCertificates) known_.clear();
-    return &known_.emplace(encoded, certificate).first->second;
+  struct Identity {
+    std::shared_ptr<SSL_CTX> context;  // Another thread may meanwhile load a new key.
+    Bytes certificate;                 // As a signature begins.
+  };
+
+  Identity identity() {
+    const std::scoped_lock lock(mutex_);
+    SSL_CTX* latest = keys_->recent_context().native_handle();
+    if (latest != own_.context.get()) {
+      SSL_CTX_up_ref(latest);
+      own_ = {{latest, SSL_CTX_free}, with_length(SSL_CTX_get0_certificate(latest))};
+    }
+    return own_;
   }
 
+  // Empty unless the authority has issued it.
+  std::optional<Certificate> certified(ByteView encoded) {
+    const std::scoped_lock lock(mutex_);
+    if (const auto known = known_.find(encoded); known != known_.end()) return known->second;
+    const unsigned char* at = start_of(encoded);
+    const std::shared_ptr<X509> parsed(d2i_X509(nullptr, &at, std::ssize(encoded)), X509_free);
+    if (!parsed || at != start_of(encoded) + encoded.size()) return {};
+    const Certificate certificate(parsed.get());
+    if (!certificate.is_signed_by(authority_)) return {};
+    if (known_.size() == tuning::kMaxKnownCertificates) known_.clear();
+    return known_.emplace(encoded, certificate).first->second;
+  }
+
+  std::mutex mutex_;  // Guards the rest.
   std::shared_ptr<TlsKeys> keys_;
+  Identity own_;
   Certificate authority_;  // Only its key is used, which a renewal keeps.
   std::map<Bytes, Certificate, std::less<>> known_;
 };

@@ -112,14 +112,18 @@ class NvmFile final : public Nvm {
   }
 
   Future<Result<>> persist(std::vector<NvmWrite> writes) override {
-    for (const NvmWrite& write : writes) {
+    return persist_shared(std::make_shared<const std::vector<NvmWrite>>(std::move(writes)));
+  }
+
+  Future<Result<>> persist_shared(std::shared_ptr<const std::vector<NvmWrite>> writes) override {
+    for (const NvmWrite& write : *writes) {
       ensure(holds(write.offset, write.data.size()) && write.offset % kSectorSize == 0 &&
                  write.data.size() % kSectorSize == 0,
              "a write is whole sectors of the file");
     }
     const Promise<Result<>> promise;
     writer_.run([this, promise, writes = std::move(writes)]() mutable -> Callback {
-      Callback done = answering(promise, write_blocking(writes), options_.write_latency);
+      Callback done = answering(promise, write_blocking(*writes), options_.write_latency);
       // The buffers are freed on the loop, whose allocator then reuses them for the next commit.
       return [done = std::move(done), writes = std::move(writes)]() mutable { done(); };
     });
@@ -143,7 +147,7 @@ class NvmFile final : public Nvm {
     }
   }
 
-  Result<> write_blocking(std::span<NvmWrite> writes) {
+  Result<> write_blocking(std::span<const NvmWrite> writes) {
     if (!is_accepted_ && found_size_ < size()) {
       if (const Result<> grown = grow(); !grown) return grown;
     }

@@ -52,6 +52,10 @@ class Host final : public Node {
 
   void on_request_while_starting(ByteView message);
 
+  bool runs_on_clones = false;  // All its computers have the first one's machine id.
+  // Part of its BootId. lose_power() leaves it, so that the host serves again while the other
+  // faults of a schedule still last, and not 33 s later.
+  uint32_t kernel_boots = 0;
   AllowedFailures allowed_failures;
   bool may_lack_refusals = false;  // etcd has lost some that only it had, since the cluster healed.
   Time last_lacked_room = Time::min();

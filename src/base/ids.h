@@ -53,6 +53,8 @@ struct Serial {
 
 // Tells the machines that a host has run on apart. It is not kept on their disks.
 enum class MachineId : uint64_t { unknown = 0 };
+// One run of a machine's kernel. Clones can share a MachineId, but never this, and none recurs.
+enum class BootId : uint64_t { unknown = 0 };
 
 // Names a run of a host that etcd or the pool has not confirmed yet. Such runs in a row form a
 // branch, and share the upper half of their ids. See host/recovery/branch.h.

@@ -1,6 +1,7 @@
 #include "daemon/real_machine.h"
 
 #include <fmt/core.h>
+#include <sys/statvfs.h>
 #include <sys/utsname.h>
 
 #include <fstream>
@@ -8,6 +9,7 @@
 #include "base/limits.h"
 #include "daemon/restore_watch.h"
 #include "format/checksum.h"
+#include "io/linux/fd.h"
 #include "io/linux/key_signer.h"
 #include "io/linux/nvm_file.h"
 #include "io/linux/rollback_marker_file.h"
@@ -38,6 +40,17 @@ MachineId this_machine(const StorageConfig& config) {
       std::filesystem::absolute(config.runtime, ignored), ignored);
   return MachineId{
       checksum(fmt::format("{} {} {}", machine_id, system.nodename, (runtime / "").string()))};
+}
+
+Result<BootId> this_boot(const StorageConfig& config) {
+  constexpr auto kBootIdFile = "/proc/sys/kernel/random/boot_id";
+  std::string boot_id;
+  if (!(std::ifstream(kBootIdFile) >> boot_id))
+    return fail_errno(fmt::format("cannot read {}", kBootIdFile));
+  struct statvfs runtime{};
+  if (::statvfs(config.runtime.c_str(), &runtime) != 0)
+    return fail_errno("cannot examine " + config.runtime.string());
+  return BootId{checksum(fmt::format("{} {}", boot_id, runtime.f_fsid))};
 }
 
 Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& config,

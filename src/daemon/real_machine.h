@@ -12,9 +12,13 @@ namespace tierswap {
 std::filesystem::path nvm_path(const StorageConfig& config);
 
 // Made of /etc/machine-id, the host name and the path of the runtime folder. Machines that were
-// cloned from one image still differ by name. Two daemons with one id cannot run together, since
-// the lock in that folder excludes the second.
+// cloned from one image may agree in all three.
 MachineId this_machine(const StorageConfig& config);
+
+// Made of the kernel's boot id and the id of the runtime folder's file system, which tells
+// containers apart. Two daemons that agree in both ids cannot run together, since the lock in that
+// folder excludes the second.
+Result<BootId> this_boot(const StorageConfig& config);
 
 class RealMachine {
  public:

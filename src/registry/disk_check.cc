@@ -29,6 +29,23 @@ constexpr auto kRanElsewhere =
     "wipe "
     "the other machine's disk: it could serve old pages if etcd's disks ever go back";
 
+// Stands among a host's machines for all its earlier boots, since each may have been a clone's.
+constexpr MachineId kEarlierBoots{0x6f6c64626f6f7473};
+
+bool names_other_boot(const pb::DiskRecord& record, BootId own) {
+  return BootId{record.boot()} != own && BootId{record.boot()} != BootId::unknown;
+}
+
+// No boot recurs, so one that came between two starts in this boot was another machine's.
+bool names_as_former(const pb::DiskRecord& record, BootId own) {
+  return own != BootId::unknown && BootId{record.former_boot()} == own;
+}
+
+void set_boot(pb::DiskRecord& record, BootId own) {
+  if (names_other_boot(record, own)) record.set_former_boot(record.boot());
+  record.set_boot(std::to_underlying(own));
+}
+
 bool lists_as_former(const pb::DiskRecord& record, uint64_t machine) {
   return std::ranges::count(record.former_machines(), machine) > 0;
 }
@@ -88,6 +105,14 @@ bool DiskCheck::was_replaced() const {
          may_lack_machines_ || machines_.contains(kUnlistedMachines);
 }
 
+// A record that lacks this machine, or the last incarnation, may have gone back to before a move.
+bool DiskCheck::may_follow_another_machine(const pb::DiskRecord& record,
+                                           uint32_t last_issued) const {
+  if (record.follows_another_machine() || names_other_boot(record, host_.boot)) return true;
+  return knows_other_machines() &&
+         (MachineId{record.machine()} != host_.id || record.issued() < last_issued);
+}
+
 void DiskCheck::add_machine(MachineId machine) {
   if (machine != MachineId::unknown) machines_.insert(machine);
 }
@@ -98,6 +123,9 @@ void DiskCheck::add_machines_of(const pb::DiskRecord& record) {
     may_lack_machines_ = true;
   add_machine(MachineId{record.machine()});
   for (const uint64_t former : record.former_machines()) add_machine(MachineId{former});
+  if (!knows_other_machines() &&
+      (names_other_boot(record, host_.boot) || record.former_boot() != 0))
+    add_machine(kEarlierBoots);
 }
 
 void DiskCheck::add_start_to(pb::DiskRecord& record) const {
@@ -176,14 +204,16 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
     // A disk does not say where it has run, so only the others can tell that it was moved or
     // copied.
     const CommitCounter recorded = furthest_of(counter_in(record), evidence_);
+    const bool is_behind_clone = names_as_former(record, host_.boot);
     const bool has_moved =
+        is_behind_clone ||
         ran_elsewhere(recorded.machine == MachineId::unknown ? counter_in(record) : recorded);
     if (has_moved && !host_.takes_over) {
       // The advice would be wrong for a retired host, which its RetirementWatch is about to stop.
       const Result<Roster> roster = co_await registry_.roster();
       if (!roster || roster->retired.contains(name_)) continue;
-      co_await machine_.loop.halt(replaces_another && was_replaced() ? kWasReplaced
-                                                                     : kRanElsewhere);
+      co_await machine_.loop.halt(
+          is_behind_clone || (replaces_another && was_replaced()) ? kWasReplaced : kRanElsewhere);
     }
 
     // A crash before confirm() leaves a rollback marker that confirms the new incarnation, so the
@@ -191,10 +221,8 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
     // recorded now: from here on a blank disk counts as lost, and the other machine as replaced.
     desired = record;
     desired.set_issued(issued);
-    // A record that does not name this machine may have gone back to before a move.
-    const bool may_have_forgotten =
-        machines_.size() > machines_.count(host_.id) && MachineId{record.machine()} != host_.id;
-    follows_another_machine |= has_moved || record.follows_another_machine() || may_have_forgotten;
+    set_boot(desired, host_.boot);
+    follows_another_machine |= has_moved || may_follow_another_machine(record, issued - 1);
     desired.set_follows_another_machine(follows_another_machine);
     desired.set_issued_in(era->restore());
     // etcd can have forgotten nothing of a node that is new in a cluster that was never restored.
@@ -329,6 +357,7 @@ Task<bool> DiskCheck::publish_counter(std::optional<pb::RollCall> note, int retr
   // If etcd was restored from a backup, its older record is simply overwritten.
   pb::DiskRecord desired = record;
   desired.set_issued(incarnation_);
+  set_boot(desired, host_.boot);
   desired.set_follows_another_machine(follows_another_machine);
   if (issued_in_) desired.set_issued_in(*issued_in_);
   if (note) *desired.mutable_roll_call() = *note;

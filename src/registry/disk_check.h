@@ -9,6 +9,7 @@
 // A host that recovers makes every other copy of its disk old, and only that copy has its local
 // pages. So a host's counters name their machine, and a machine that was replaced does not recover.
 // The registry may forget which machines those are, so the host's disk and the pool know them too.
+// A clone cannot be told from the same machine after a reboot, so both wait for the last lease.
 // A host signs its record, and neither believes nor replaces one that it cannot verify.
 //
 // Each publication is followed by a read of the era (era.h). It records the counter, and renews
@@ -35,6 +36,7 @@ struct DiskVerdict {
 struct HostMachine {
   MachineId id = MachineId::unknown;
   bool takes_over = false;  // An operator wants it to serve in place of another machine.
+  BootId boot = BootId::unknown;
 };
 
 class DiskCheck {
@@ -124,6 +126,8 @@ class DiskCheck {
   CommitCounter own_counter() const;
   bool ran_elsewhere(CommitCounter counter) const;
   bool was_replaced() const;
+  bool knows_other_machines() const { return machines_.size() > machines_.count(host_.id); }
+  bool may_follow_another_machine(const pb::DiskRecord& record, uint32_t last_issued) const;
   void add_machines_of(const pb::DiskRecord& record);
   void add_start_to(pb::DiskRecord& record) const;
   Task<Result<pb::DiskRecord>> read_record();

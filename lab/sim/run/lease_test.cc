@@ -221,5 +221,63 @@ TEST(Successor, NeedsAnOrderAndChangesNothingWithoutOne) {
   }
 }
 
+TEST(Clone, WaitsLikeAnyOtherSuccessor) {
+  Leasing script;
+  script.host.runs_on_clones = true;
+  script.host.leave_duplicate();
+  script.host.start();
+  EXPECT_TRUE(script.world.run_until([&] { return script.host.outlasts_a_lease(); }, 20s));
+  EXPECT_TRUE(script.host_comes_back()) << script.host.waiting_for();
+}
+
+TEST(Clone, ARebootWaitsOnceAndNeedsNoOrder) {
+  Leasing script;
+  script.host.lose_power();
+  ++script.host.kernel_boots;
+  script.host.start();
+  EXPECT_FALSE(script.world.run_until([&] { return script.host.serving(); }, 33s));
+  ASSERT_TRUE(script.host_comes_back()) << script.host.waiting_for();
+  script.host.kill();
+  script.host.start();
+  EXPECT_TRUE(script.world.run_until([&] { return script.host.serving(); }, 1s));
+  script.heal_and_read();
+}
+
+TEST(Clone, TheFirstMachineWaitsForItThoughEtcdHasForgottenIt) {
+  Leasing script;
+  const Etcd::Keys backup = script.world.etcd.keys;
+  script.host.lose_power();
+  ++script.host.kernel_boots;
+  script.host.start();
+  ASSERT_TRUE(script.host_comes_back());
+  script.host.lose_power();
+  script.world.etcd.keys = backup;
+  script.replace_disk(script.host);
+  --script.host.kernel_boots;
+  script.host.start();
+  EXPECT_TRUE(script.world.run_until([&] { return script.host.outlasts_a_lease(); }, 20s));
+}
+
+// The first machine has not rebooted, and its service manager starts the daemon again.
+TEST(Clone, TheMachineThatItReplacedNeedsAnOrder) {
+  Leasing script;
+  const ShardOptions options = script.host.options_for_this_start();
+  Computer replaced(script.world, script.host.name(), script.first.disk.size());
+  replaced.disk.restore(script.first.disk.durable());
+  script.host.lose_power();
+  ++script.host.kernel_boots;
+  script.host.start();
+  ASSERT_TRUE(script.host_comes_back());
+
+  replaced.process.on_halt = [] {};
+  Shard shard(replaced.machine(), options, {[](const VmBackends&) {}, [](SwapSpace&) {}});
+  Scope scope;
+  scope.spawn([](Shard& started) -> Task<> { EXPECT_TRUE(co_await started.start()); }(shard));
+  EXPECT_FALSE(script.lapses_within(60s));
+  EXPECT_THAT(replaced.process.halted().value_or(""), testing::HasSubstr("was replaced"));
+  replaced.kill();
+  script.heal_and_read();
+}
+
 }  // namespace
 }  // namespace tierswap::sim

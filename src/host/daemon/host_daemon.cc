@@ -82,7 +82,9 @@ Result<> run_host(const HostConfig& config, const std::filesystem::path& config_
   if (!guests) return fail(guests);
   const Result<Bytes> secret = read_secret(config.secret);
   if (!secret) return fail(secret);
-  const HostMachine machine{this_machine(config), take_over};
+  const Result<BootId> boot = this_boot(config);
+  if (!boot) return fail(boot);
+  const HostMachine machine{this_machine(config), take_over, *boot};
   raise_file_limit();
   raise_priority(tuning::kHostNice);
   if (config.shield) shield_from_memory_pressure();

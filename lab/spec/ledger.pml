@@ -390,7 +390,7 @@ inline judge() {
   if
   :: (ERA == 1 && IS_NEW_ERA && HAS(ORDER_AFTER_A_RESTORE)) ||
      (!is_old && HAS_LOST_A_MAJORITY && HAS(ORDER_AFTER_A_LOST_MAJORITY)) ||
-     (LOST_WITNESSES >= 3 && HAS(ORDER_AFTER_THREE_LOSSES)) ||
+     (LOST_WITNESSES + IS_NEW_ERA >= 3 && HAS(ORDER_AFTER_THREE_LOSSES)) ||
      (HAS_LATER_WRITES && !me.top.is_open_ended && HAS(ORDER_FOR_OTHER_LAST_WRITES)) ||
      (IS_BEHIND && !is_old && disk.dropped && me.catalog > me.top.catalog && HAS(ORDER_FOR_AN_UNNAMED_CATALOG)) ||
      (NODES > 0 && IS_BEHIND && me.catalog < me.top.floor && HAS(CATALOG_REACHES_THE_FLOOR)) ->

@@ -367,13 +367,19 @@ TEST_P(DamagedJournal, BadDataInACommitThatWasJustAcknowledgedDoesNotUndoIt) {
 }
 
 TEST_P(DamagedJournal, LosingBothCopiesOfACommitThatWasJustAcknowledgedIsRefused) {
-  const auto copies = commit_one_change();
-  cut_power();
-  for (const Damage damage : kDamages) {
-    node.computer.lose_power();
-    disk.restore(image);
-    for (const uint64_t copy : copies) disk.spoil(copy, kBlockSize - copy % kBlockSize, damage);
-    EXPECT_TRUE(refuses_untouched());
+  for (const bool is_recorded_elsewhere : {false, true}) {
+    if (!is_recorded_elsewhere) node.journal->seal_at_once();
+    const auto copies = commit_one_change();
+    cut_power();
+    if (is_recorded_elsewhere) node.recorded = counter;
+    for (const Damage damage : kDamages) {
+      for (const uint64_t copy : copies) disk.spoil(copy, kBlockSize - copy % kBlockSize, damage);
+      EXPECT_TRUE(refuses_untouched());
+      node.computer.lose_power();
+      disk.restore(image);
+    }
+    node.restart();
+    node.world.run_for(50ms);  // Finishes any checkpoint, which TestCounters cannot resume.
   }
 }
 

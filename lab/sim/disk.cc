@@ -131,6 +131,8 @@ Result<> Disk::finish(const Writes& writes) {
   durable_.is_new = false;
   for (const NvmWrite& write : writes) {
     durable_.write(write.offset, write.data);
+    if (const uint64_t end = write.offset + write.data.size(); write.may_pad)
+      durable_.write(end, Bytes(round_up(end, kBlockSize) - end, '\0'));
     erase_range(unsynced_, write);
     erase_range(unreadable_, write);
     erase_range(misread_, write);

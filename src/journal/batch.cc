@@ -13,6 +13,7 @@ void Batch::write(uint64_t offset, ByteView data, SectorEdges edges) {
     bytes += part;
     offset += part.size();
     data.remove_prefix(part.size());
+    writes[piece].may_pad = data.empty() && edges.may_pad;
     if (bytes.size() == tuning::kCommitDataPieceBytes) {
       list(piece);
     } else {
@@ -20,6 +21,15 @@ void Batch::write(uint64_t offset, ByteView data, SectorEdges edges) {
       open_pieces_[offset] = piece;
     }
   }
+}
+
+void Batch::write_summed(NvmWrite sectors, uint64_t sum) {
+  pb::Commit::Data& data = *commit.add_data();
+  data.set_offset(sectors.offset);
+  data.set_length(sectors.data.size());
+  data.set_checksum(sum);
+  writes.push_back(std::move(sectors));
+  pieces_.push_back({.is_listed = true});
 }
 
 size_t Batch::piece_at(uint64_t offset, ByteView before) {
@@ -33,8 +43,8 @@ size_t Batch::piece_at(uint64_t offset, ByteView before) {
   return pieces_.size() - 1;
 }
 
-// The checksum leaves the edges out. The next commit may put other records there, and if it is torn
-// this one must still be whole.
+// Neither checksum covers the free bytes after the data. The next commit may put a record there,
+// and if it is torn this one must still be whole.
 void Batch::list(size_t piece) {
   Bytes& sectors = writes[piece].data;
   const uint32_t before = pieces_[piece].before_bytes;
@@ -44,23 +54,25 @@ void Batch::list(size_t piece) {
   data.set_checksum(checksum(ByteView(sectors).substr(before)));
   if (sectors.size() % kSectorSize != 0) {
     const Bytes& after = pieces_[piece].after;
-    sectors.resize(round_up(sectors.size(), kSectorSize) - after.size());
+    data.set_free_bytes(round_up(sectors.size(), kSectorSize) - after.size() - sectors.size());
+    sectors.append(data.free_bytes(), '\0');
     sectors += after;
   }
   data.set_edge_checksum(edge_checksum(data, sectors));
+  pieces_[piece].is_listed = true;
 }
 
 void Batch::close_data() {
   for (size_t piece = 0; piece < pieces_.size(); ++piece) {
-    if (writes[piece].data.size() < tuning::kCommitDataPieceBytes) list(piece);
+    if (!pieces_[piece].is_listed) list(piece);
   }
 }
 
 uint32_t edge_checksum(const pb::Commit::Data& data, ByteView sectors) {
   const size_t before = data.offset() % kSectorSize;
   if (sectors.size() == data.length()) return 0;
-  return static_cast<uint32_t>(
-      checksum(sectors.substr(before + data.length()), checksum(sectors.substr(0, before))));
+  const ByteView after = sectors.substr(before + data.length() + data.free_bytes());
+  return static_cast<uint32_t>(checksum(after, checksum(sectors.substr(0, before))));
 }
 
 }  // namespace tierswap

@@ -15,8 +15,9 @@ namespace tierswap {
 // A disk takes whole sectors. These are the bytes that a write shares its first and its last sector
 // with. They are written again as they are, so whichever sectors a power loss keeps, they survive.
 struct SectorEdges {
-  ByteView before;  // From the start of the first sector.
-  ByteView after;   // Up to the end of the last sector. Any bytes in between become zeros.
+  ByteView before;       // From the start of the first sector.
+  ByteView after;        // Up to the end of the last sector. Any bytes in between become zeros.
+  bool may_pad = false;  // As in NvmWrite.
 };
 
 // `sectors` are the whole ones that the data lies in.
@@ -25,11 +26,13 @@ uint32_t edge_checksum(const pb::Commit::Data& data, ByteView sectors);
 class Batch {
  public:
   void write(uint64_t offset, ByteView data, SectorEdges edges = {});
+  void write_summed(NvmWrite sectors, uint64_t sum);
   // Completes the pieces that are not full, and lists them in the commit too.
   void close_data();
 
   pb::Commit commit;
   uint64_t change_bytes = 0;
+  bool is_sealed_at_once = false;
   std::vector<NvmWrite> writes;
   std::vector<Surroundings> surroundings;
   std::vector<ExtentId> released;
@@ -40,6 +43,7 @@ class Batch {
   struct Piece {
     uint32_t before_bytes = 0;
     Bytes after;
+    bool is_listed = false;
   };
 
   size_t piece_at(uint64_t offset, ByteView before);

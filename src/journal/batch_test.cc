@@ -21,7 +21,7 @@ TEST(Batch, ListsEveryByteOfInterleavedRunsOnce) {
   batch.close_data();
 
   Bytes disk(expected.size(), '\0');
-  for (const auto& [offset, data] : batch.writes) disk.replace(offset, data.size(), data);
+  for (const NvmWrite& it : batch.writes) disk.replace(it.offset, it.data.size(), it.data);
   EXPECT_TRUE(disk == expected);
   uint64_t listed = 0;
   for (const auto& data : batch.commit.data()) {

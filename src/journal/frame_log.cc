@@ -221,6 +221,7 @@ Result<> FrameLog::append(const pb::Commit& commit, std::vector<NvmWrite>& write
   const Frame marker = end_marker_at(end_);
   LogPosition after_commit = end_;
   place(marker, encode_frame(marker, key_), after_commit, frames);
+  for (NvmWrite& write : frames) write.may_pad = true;
   std::ranges::move(frames, std::back_inserter(writes));
   return {};
 }

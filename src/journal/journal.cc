@@ -13,6 +13,7 @@ Journal::Journal(Machine machine, Journaled& state, Options options)
       max_spare_bytes_(options.max_spare_bytes),
       may_grow_(options.may_grow),
       max_extents_(options.max_extents),
+      is_witnessed_(options.is_witnessed),
       extents_(machine.nvm.size(), options.extent_bytes),
       log_(machine.nvm, extents_),
       wake_(machine.loop) {
@@ -53,6 +54,11 @@ void Journal::write(uint64_t offset, ByteView data, SectorEdges edges) {
   note_work();
 }
 
+void Journal::write_summed(NvmWrite sectors, uint64_t sum) {
+  next_.write_summed(std::move(sectors), sum);
+  note_work();
+}
+
 void Journal::append_later(Callback append_pending) {
   append_pending_ = std::move(append_pending);
   note_work();
@@ -73,7 +79,7 @@ Task<> Journal::commit_loop() {
   for (;;) {
     // Callbacks that are ready now may append more to this commit.
     co_await machine_.loop.yield();
-    while (!has_work_) co_await wake_.wait();
+    co_await await_work();
     if (next_.waiters.empty() && !needs_extents_back())
       co_await wake_.wait_for(tuning::kLazyCommitDelay);
     co_await await_more_waiters();
@@ -88,6 +94,19 @@ Task<> Journal::commit_loop() {
   }
 }
 
+Task<> Journal::await_work() {
+  const Time seal_at = machine_.loop.now() + tuning::kIdleSealDelay;
+  while (!has_work_) {
+    if (superblock_.durable_commits() >= counter_.commits) {
+      co_await wake_.wait();
+    } else if (machine_.loop.now() < seal_at) {
+      co_await wake_.wait(seal_at);
+    } else {
+      co_await persist(seal_last_commit(/*is_with_next_commit=*/false));
+    }
+  }
+}
+
 Task<> Journal::await_more_waiters() {
   const Time start = commit_delay_.next_start(machine_.loop.now());
   while (next_.waiters.size() < tuning::kGroupCommitEnoughWaiters && machine_.loop.now() < start &&
@@ -99,6 +118,13 @@ Task<> Journal::await_more_waiters() {
 bool Journal::needs_extents_back() const {
   return !next_.released.empty() &&
          free_extents() < extent_count() / tuning::kLowSpaceExtentDivisor;
+}
+
+// Only a seal ties the rollback marker to a new incarnation, and only this process's own commits
+// have a stamp that a later seal could name.
+bool Journal::must_seal_at_once(const Batch& batch) const {
+  return batch.is_sealed_at_once || (!is_witnessed_ && !batch.commit.data().empty()) ||
+         incarnation_ != counter_.incarnation || stamp_ == 0;
 }
 
 Task<> Journal::commit(Batch batch) {
@@ -120,11 +146,17 @@ Task<> Journal::commit(Batch batch) {
   if (counter_.commits > 0 && counter.incarnation != superblock_.incarnation())
     co_await persist(seal(counter_.commits));
   const Time began = machine_.loop.now();
+  const bool seals_at_once = must_seal_at_once(batch);
+  if (!seals_at_once) {
+    std::ranges::move(seal_last_commit(/*is_with_next_commit=*/true),
+                      std::back_inserter(batch.writes));
+  }
   co_await persist(std::move(batch.writes), std::move(batch.surroundings));
-  // Until it is sealed, damage to this commit cannot be told from a tear, and a replay would drop
-  // it. So nobody may see it before. The seal needs its own sync, or it could outlast a tear.
-  *superblock_.mutable_sent() = note_of(machine_.rollback_marker.sent(), counter, stamp_, stamp);
-  co_await persist(seal(counter.commits));
+  // A commit's own seal needs another sync, or it could outlast a tear.
+  if (seals_at_once) {
+    *superblock_.mutable_sent() = note_of(machine_.rollback_marker.sent(), counter, stamp_, stamp);
+    co_await persist(seal(counter.commits));
+  }
   stamp_ = stamp;
   last_commit_time_ = machine_.loop.now() - began;
   commit_delay_.note_commit(began, batch.waiters.size() + next_.waiters.size());
@@ -143,11 +175,12 @@ Task<> Journal::commit(Batch batch) {
 Task<> Journal::persist(std::vector<NvmWrite> writes, std::vector<Surroundings> surroundings) {
   for (const NvmWrite& write : writes) written_bytes_ += write.data.size();
   persisting_since_ = machine_.loop.now();
-  Result<> persisted = co_await machine_.nvm.persist(writes);
+  const auto shared = std::make_shared<const std::vector<NvmWrite>>(std::move(writes));
+  Result<> persisted = co_await machine_.nvm.persist_shared(shared);
   if (failed_with(persisted, Code::corrupt)) {
     rare_path<"journal: a write meets an unreadable block">();
     std::ranges::copy(start_marks_, std::back_inserter(surroundings));
-    persisted = co_await machine_.nvm.persist(in_whole_blocks(writes, surroundings));
+    persisted = co_await machine_.nvm.persist(in_whole_blocks(*shared, surroundings));
   }
   persisting_since_ = kNever;
   // After a failed sync the kernel may have dropped the data, and would call the next sync a
@@ -181,7 +214,7 @@ bool Journal::superblock_allows(CommitCounter counter) const {
 // Returns the writes of a superblock which says that this many commits are durable. Without it,
 // damage to the end of the log would look like commits that were never made, and bad data in the
 // last commit like a torn write.
-std::vector<NvmWrite> Journal::seal(uint64_t commits) {
+std::vector<NvmWrite> Journal::seal(uint64_t commits, bool is_with_next_commit) {
   superblock_.set_generation(superblock_.generation() + 1);
   superblock_.set_durable_commits(commits);
   const uint32_t incarnation = incarnation_.value_or(counter_.incarnation);
@@ -189,8 +222,13 @@ std::vector<NvmWrite> Journal::seal(uint64_t commits) {
   if (incarnation != superblock_.incarnation())
     superblock_.set_nonce(superblock_.frame_key() ^ machine_.loop.now().time_since_epoch().count());
   superblock_.set_incarnation(incarnation);
-  superblock_.set_commit_limit(commits + 1);
+  superblock_.set_commit_limit(commits + (is_with_next_commit ? 2 : 1));
   return superblock_writes(superblock_, kSectorSize);
+}
+
+std::vector<NvmWrite> Journal::seal_last_commit(bool is_with_next_commit) {
+  *superblock_.mutable_sent() = note_of(machine_.rollback_marker.sent(), counter_, 0, stamp_);
+  return seal(counter_.commits, is_with_next_commit);
 }
 
 void Journal::set_log_start(LogPosition start) {

@@ -1,17 +1,22 @@
 // Makes a node's state durable. It divides the NVM into extents, hands some out for data, and keeps
 // a log of changes to the state in others. Changes and the data that they describe are committed
-// together, in groups. One sync makes a commit durable, and a second one seals it: the superblock
-// then counts it. From time to time it writes a checkpoint of the whole state
-// and drops the older log, so the time to restart depends on the size of the state and not of the
-// data.
+// together, in groups. From time to time it writes a checkpoint of the whole state and drops the
+// older log, so the time to restart depends on the size of the state and not of the data.
+//
+// One sync makes a commit durable. It is *sealed* once the superblock counts it, which proves to a
+// replay that it was synced, and so that bad bytes in it are damage and not a torn write. The seal
+// normally rides with the next commit, or follows after a moment of rest. Until then that proof is
+// the rollback marker, or another node's record of the commit: see note_synced(). A commit that
+// must do without both is sealed at once, with a second sync.
 //
 // Each host shard and each pool node owns one journal, and calls it only from its loop.
 //
-// Invariants: a change is applied to the state only once it is sealed, in the order of appending,
+// Invariants: a change is applied to the state only once it is durable, in the order of appending,
 // and by the same call as in a replay. A commit survives a crash whole, data included, or not at
-// all. No damage undoes a sealed commit. A failed write halts the node, unless whole blocks can be
-// written in its place. No single bad block loses any of the log. Worse damage is taken neither for
-// the end of the log nor for an old disk: see "The journal" in docs/formats.md.
+// all. No damage undoes a commit that is proved to have been synced. Only one commit is written at
+// a time. A failed write halts the node, unless whole blocks can be written in its place. No single
+// bad block loses any of the log. Worse damage is taken neither for the end of the log nor for an
+// old disk: see "The journal" in docs/formats.md.
 #pragma once
 
 #include <optional>
@@ -67,6 +72,9 @@ class Journal {
     // read extent_bytes() only after open().
     bool may_grow = false;
     uint32_t max_extents = UINT32_MAX;  // That the owner can name. A disk with more is refused.
+    // The owner acknowledges data that must outlast a reboot only once another node has recorded
+    // the commit, and passes that record to note_synced(). Otherwise data is sealed at once.
+    bool is_witnessed = false;
   };
 
   Journal(Machine machine, Journaled& state, Options options);
@@ -76,11 +84,13 @@ class Journal {
   // Replays the log into the state; a blank disk gives the counter {0, 0}. Fails on a disk of
   // another node, size or format, or whose log is beyond repair.
   Task<Result<>> open();
-  // Tells the journal that another node has heard of this commit, so it was once sealed. If the
-  // replay dropped it for bad data, this is a copy that was taken during that commit, and it is
-  // applied after all. Fails if the log lacks the commit and damage could be the reason. So if this
-  // succeeds and counter() is still behind, the disk is proved old or empty.
+  // Tells the journal that another node has heard of this commit, so it was once synced. If the
+  // replay dropped it for bad data, it is applied after all. Fails if the log lacks the commit and
+  // damage could be the reason. So if this succeeds and counter() is still behind, the disk is
+  // proved old or empty.
   Result<> note_synced(CommitCounter counter);
+  // Until start(): whether the log ends in an incomplete commit, which is torn or else damaged.
+  bool drops_last_commit() const { return torn_commit_ || !log_.end_is_marked(); }
   // The owner claims each extent that its state uses.
   void claim(ExtentId extent);
   // Repairs the log, makes what was replayed durable, and frees the extents that nobody claimed.
@@ -110,8 +120,12 @@ class Journal {
   // milliseconds.
   void append(ByteView change);
   void write(uint64_t offset, ByteView data, SectorEdges edges = {});
+  // Takes whole sectors without copying them. `sum` is their checksum().
+  void write_summed(NvmWrite sectors, uint64_t sum);
   // Whoever writes to a block that has live bytes beside the data must hand those in as well.
   void surround(Surroundings known) { next_.surroundings.push_back(std::move(known)); }
+  // The next commit is sealed before it is applied, since no other node may hear of it.
+  void seal_at_once() { next_.is_sealed_at_once = true; }
   // For an owner that gathers small changes into one: `append_pending` is called once, just before
   // the next commit starts. It replaces any earlier callback.
   void append_later(Callback append_pending);
@@ -161,6 +175,7 @@ class Journal {
 
   // journal.cc
   Task<> commit_loop();
+  Task<> await_work();
   Task<> await_more_waiters();
   bool needs_extents_back() const;
   Task<> commit(Batch batch);
@@ -168,7 +183,9 @@ class Journal {
   void note_work();
   void add_checkpoint_pieces(pb::Commit& commit, uint64_t wanted);
   bool superblock_allows(CommitCounter counter) const;
-  std::vector<NvmWrite> seal(uint64_t commits);
+  bool must_seal_at_once(const Batch& batch) const;
+  std::vector<NvmWrite> seal(uint64_t commits, bool is_with_next_commit = false);
+  std::vector<NvmWrite> seal_last_commit(bool is_with_next_commit);
   void set_log_start(LogPosition start);
   Task<> restart_log_at(LogPosition start);
 
@@ -188,6 +205,7 @@ class Journal {
   uint64_t max_spare_bytes_;
   bool may_grow_;
   uint32_t max_extents_;
+  bool is_witnessed_;
   Extents extents_;
   FrameLog log_;
   pb::Superblock superblock_;

@@ -157,7 +157,7 @@ Task<Result<>> check_still_there(Nvm& nvm, std::vector<Surroundings> marks, uint
   for (const auto& [offset, mark] : marks) {
     const Result<Bytes> sectors = co_await nvm.read_uncached(offset - kSectorSize, 2 * kSectorSize);
     const auto copy = sectors && has_mark(*sectors, *mark) ? decode(*sectors) : std::nullopt;
-    if (copy && copy->durable_commits() >= commits) co_return nvm.still_exists();
+    if (copy && (commits == 0 || copy->commit_limit() > commits)) co_return nvm.still_exists();
   }
   co_return fail(Code::lost,
                  "this host's disk has lost all of its superblocks since its start, or gone back");

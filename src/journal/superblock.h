@@ -26,7 +26,7 @@ Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superb
 Task<bool> answers_reads(Nvm& nvm);
 
 // Fails for a disk in use that no longer answers, or has been deleted or overwritten since the
-// start that left these marks. It must also have sealed so many commits. Only that exposes a copy
+// start that left these marks. It must also have taken so many commits. Only that exposes a copy
 // from since that start, and only until the next commit.
 Task<Result<>> check_still_there(Nvm& nvm, std::vector<Surroundings> marks, uint64_t commits);
 

@@ -45,8 +45,12 @@ struct JournalNode {
     computer.boot();
     journal.reset();
     state = {};
-    journal.emplace(computer.machine(), state, Journal::Options{label, extent_bytes});
-    const Result<> opened = world.run(journal->open());
+    journal.emplace(
+        computer.machine(), state,
+        Journal::Options{
+            .label = label, .extent_bytes = extent_bytes, .is_witnessed = is_witnessed});
+    Result<> opened = world.run(journal->open());
+    if (opened) opened = journal->note_synced(recorded);
     return opened ? world.run(journal->start()) : opened;
   }
   void restart() {
@@ -61,6 +65,8 @@ struct JournalNode {
   sim::World world;
   sim::Computer computer;
   uint64_t extent_bytes;
+  bool is_witnessed = false;
+  CommitCounter recorded;  // By another node.
   TestCounters state;
   std::optional<Journal> journal;
 };

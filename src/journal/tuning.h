@@ -9,6 +9,9 @@ namespace tierswap::tuning {
 
 // Changes that nobody waits for are committed after this long, unless another commit takes them.
 constexpr Duration kLazyCommitDelay = 10ms;
+// A commit that no other follows is sealed after this long. A commit that comes during that sync
+// waits for it, so this is many times what a sync takes.
+constexpr Duration kIdleSealDelay = 50ms;
 // While guests are reading, commits with few waiters start at least this far apart. A larger value
 // saves syncs and makes swap-outs slower.
 constexpr Duration kGroupCommitSpacing = 1ms;

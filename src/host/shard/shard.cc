@@ -51,7 +51,16 @@ Journal::Options journal_options(const ShardOptions& options, uint64_t nvm_bytes
           .extent_bytes = host_extent_bytes(nvm_bytes),
           .max_spare_bytes = host_spare_log_bytes(nvm_bytes),
           .may_grow = true,
-          .max_extents = PageLocation::kMaxContainers};
+          .max_extents = PageLocation::kMaxContainers,
+          .is_witnessed = true};
+}
+
+std::string cost_of_trusting(const Journal& opened) {
+  if (!opened.drops_last_commit()) return kCostOfTrust;
+  return fmt::format(
+      "The last write to this disk is incomplete, as a power cut leaves it. If damage did that "
+      "instead, the pages of that write go back to their earlier contents. {}",
+      kCostOfTrust);
 }
 
 // Whether another copy of this disk has been started in the same incarnation. Its counters cannot
@@ -250,7 +259,8 @@ Task<Result<>> Shard::Parts::gather_evidence() {
                                                      : "etcd and a majority of the pool nodes");
       // A blank disk has nothing to trust. It may be an empty folder where the real one is missing.
       const bool is_blank = disk == CommitCounter{};
-      wait.set(what, is_blank ? pb::NO_REMEDY : pb::TRUST_DISK, is_blank ? "" : kCostOfTrust);
+      wait.set(what, is_blank ? pb::NO_REMEDY : pb::TRUST_DISK,
+               is_blank ? "" : cost_of_trusting(journal));
       if (wait.is_applied(pb::TRUST_DISK)) break;
     }
   }
@@ -276,9 +286,9 @@ bool Shard::Parts::may_start_after_restore(const DiskEvidence& evidence) {
   const bool is_blank = journal.counter() == CommitCounter{};
   if (!evidence.unheard().empty()) {
     wait.set(absent_since_restore(evidence), is_blank ? pb::NO_REMEDY : pb::TRUST_DISK,
-             is_blank ? "" : kCostOfTrust);
+             is_blank ? "" : cost_of_trusting(journal));
   } else if (!is_blank) {
-    wait.set(kDiskInDoubt, pb::TRUST_DISK, kCostOfTrust);
+    wait.set(kDiskInDoubt, pb::TRUST_DISK, cost_of_trusting(journal));
   } else if (!options.has_pool && !evidence.knows_pool()) {
     wait.set(
         "an operator: its disk is empty, etcd was restored, and only its config says that it has "

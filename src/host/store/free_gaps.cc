@@ -6,7 +6,8 @@ namespace tierswap {
 
 SectorEdges Gap::edges_for(uint32_t length) const {
   const bool reaches_last_sector = round_up(begin + length, kSectorSize) >= end;
-  return {before, reaches_last_sector ? ByteView(after) : ByteView()};
+  return {before, reaches_last_sector ? ByteView(after) : ByteView(),
+          round_up(begin + length, kBlockSize) <= end};
 }
 
 void Gap::fill(ByteView record) {

@@ -606,9 +606,11 @@ struct ThroughEtcd : Restarts {
   // In the next commit, which is then durable, but has no seal.
   void lose_power_before_a_seal() {
     std::optional<Image> unsealed;
+    Image so_far = computer.disk.durable();
     const auto observe = computer.disk.on_write;
     computer.disk.on_write = [&](const NvmWrite& write) {
-      if (write.offset == 0 && !unsealed) unsealed = computer.disk.durable();
+      if (write.offset == 0 && !unsealed) unsealed = so_far;
+      so_far.write(write.offset, write.data);
       observe(write);
     };
     change(local[1]);

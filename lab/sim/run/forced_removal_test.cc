@@ -136,7 +136,17 @@ TEST_F(RiskOfADeadNode, IsNotOverstatedJustAfterADrain) {
   EXPECT_TRUE(said.contains("has gone bad unnoticed is lost with pool/1")) << said;
 }
 
-TEST_F(RiskOfADeadNode, IsNotUnderstatedJustAfterSegmentsHaveMovedToANewNode) {
+struct MoveToADeadNode : RiskOfADeadNode {
+  void TestBody() override;
+  void run_after(Duration delay) {
+    world.run_for(delay);
+    TestBody();
+  }
+
+  bool was_unknown_at_first = false;
+};
+
+void MoveToADeadNode::TestBody() {
   PoolServer& added = cluster.add_pool_node();
   added.start();
   const uint64_t evenly = node(0).status().used_bytes() * 3 / 4;
@@ -147,8 +157,19 @@ TEST_F(RiskOfADeadNode, IsNotUnderstatedJustAfterSegmentsHaveMovedToANewNode) {
   const uint64_t at_first = bytes_said_to_be_unreachable();
   const std::string said = refusal_for(added, false);
   world.run_for(60s);
-  ASSERT_LT(at_first, bytes_said_to_be_unreachable());
+  was_unknown_at_first = at_first < bytes_said_to_be_unreachable();
   EXPECT_TRUE(said.contains(format_size(bytes_said_to_be_unreachable()) + " of host/0")) << said;
+}
+
+// One of the host's regular inventories may happen to follow the last move.
+TEST(RiskOfADeadNodeAtAnyMoment, IsNotUnderstatedJustAfterSegmentsHaveMovedToANewNode) {
+  int unknown_moves = 0;
+  for (const Duration delay : {0s, 2s, 4s, 6s}) {
+    MoveToADeadNode run;
+    run.run_after(delay);
+    unknown_moves += run.was_unknown_at_first ? 1 : 0;
+  }
+  EXPECT_GT(unknown_moves, 0);
 }
 
 TEST_F(RiskOfADeadNode, IsUnknownIfAHostCannotTellHowOldItsInventoryIs) {

@@ -16,6 +16,8 @@ namespace tierswap {
 struct NvmWrite {
   uint64_t offset = 0;
   Bytes data;
+  // The rest of its last block is free, and may become zeros. A cache then need not read it first.
+  bool may_pad = false;
 };
 
 struct NvmRead {

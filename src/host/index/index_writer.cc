@@ -12,6 +12,13 @@ bool changes_vms(const pb::HostChange& change) {
   return !change.vms_added().empty() || !change.quotas_changed().empty();
 }
 
+// A reboot may undo such a change, unless another node has recorded its commit.
+bool only_places_pages(const pb::HostChange& change) {
+  return change.has_cleared() || !change.segments_added().empty() ||
+         !change.segments_retired().empty() || !change.departures_begun().empty() ||
+         !change.departures_ended().empty() || change.ByteSizeLong() == 0;
+}
+
 // Any disk that has the beginning of a removal finishes it by itself.
 bool is_changed_by_a_free(const VmState& vm) { return vm.is_swap_disk() && !vm.is_being_removed; }
 
@@ -28,6 +35,9 @@ void IndexWriter::set_entry(VmState& vm, PageNo page, PageEntry entry) {
                                  : is_changed_by_a_free(vm)) {
     note_change();
   }
+  // Undoing a move would give up the new record, though the former may go bad meanwhile.
+  if (entry.location.is_local() && entry.version == vm.table.get(page).version)
+    journal_.seal_at_once();
   begin_change(vm, page, entry.location);
   add_placed(batches_[vm.id()], vm.id(), page, entry);
   if (++batched_updates_ == tuning::kMaxBatchedPageUpdates) append_batches();
@@ -47,6 +57,7 @@ void IndexWriter::count_swap_out(VmState& vm) {
 
 void IndexWriter::append(const pb::HostChange& change) {
   if (changes_vms(change)) note_change();
+  if (!only_places_pages(change)) journal_.seal_at_once();
   append_batches();
   journal_.append(change.SerializeAsString());
 }

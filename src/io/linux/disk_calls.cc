@@ -106,6 +106,14 @@ class Ring {
   bool is_open_;
 };
 
+// Writing part of a block that is not in the kernel's cache would wait for a read of the rest.
+void pad_last_block(Run& run) {
+  static std::array<char, kPageSize> zeros{};
+  const uint64_t length = round_up(run.end, kPageSize) - run.end;
+  if (length > 0) run.parts.push_back({zeros.data(), length});
+  run.end += length;
+}
+
 }  // namespace
 
 SectorBuffer::SectorBuffer(uint64_t offset, uint64_t length, uint64_t sector_size)
@@ -161,6 +169,7 @@ int write_all(int file, std::span<const NvmWrite> writes, bool direct) {
     }
     runs.back().parts.push_back({bytes.data(), bytes.size()});
     runs.back().end += bytes.size();
+    if (write.may_pad && !direct) pad_last_block(runs.back());
   }
   // A direct write returns only once the device has it, and a commit that fills gaps has one for
   // each page.

@@ -38,6 +38,7 @@
 #define CATALOG_BEFORE_SERVING 12
 #define REFILL_RAISES_GENERATION 13
 #define GUEST_CHECKS_VERSION 14
+#define CATALOG_OMITS_DEAD_SLOTS 15
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -93,6 +94,7 @@ bool reaches_both, is_changed;
 
 #define ME daemon[d]
 #define IS_GAP(slot) (ME.disk.place[0] != slot && ME.disk.place[1] != slot)
+#define IS_REPORTED(slot) (IS_GAP(slot) && (WITHOUT != CATALOG_OMITS_DEAD_SLOTS || ME.is_unlisted[slot]))
 #define ADMITS(at, epoch) OBEYS(NODES_REFUSE_EARLIER_EPOCHS, epoch >= node[at].fence)
 #define HAS_RECORD(at) (node[at].copy[daemon[newest].disk.place[p]].page == p && \
                         node[at].copy[daemon[newest].disk.place[p]].version == acknowledged[p])
@@ -152,7 +154,7 @@ inline store_catalog(at) {
      :: SERIAL(d, catalogs) > node[at].catalog.number ->
         node[at].catalog.number = SERIAL(d, catalogs);
         for (i : 0 .. 1) {
-          node[at].catalog.lists[i] = !IS_GAP(i) && i != s;
+          node[at].catalog.lists[i] = !IS_REPORTED(i) && i != s;
           node[at].catalog.generation[i] = ME.disk.generation[i]
         }
      :: else
@@ -174,7 +176,7 @@ inline publish() {
     reaches_both = n > 0 && OBEYS(CATALOG_ON_TWO_NODES, n == 2);
     ME.serves = ME.serves || reaches_both;
     for (i : 0 .. 1) {
-      ME.is_unlisted[i] = (IS_GAP(i) || i == s) && (ME.is_unlisted[i] || reaches_both);
+      ME.is_unlisted[i] = (IS_REPORTED(i) || i == s) && (ME.is_unlisted[i] || reaches_both);
       if
       :: ME.disk.place[i] < LOCAL && ME.disk.place[i] == s -> is_settled[i] = false
       :: ME.disk.place[i] < LOCAL && ME.disk.place[i] != s && reaches_both && d == newest ->
@@ -300,7 +302,8 @@ inline recover() {
        od;
        p = node[n].copy[s].page;
        if
-       :: p != NO_PAGE -> ME.disk.place[p] = s; ME.disk.version[p] = node[n].copy[s].version
+       :: p != NO_PAGE && ME.disk.place[p] == LOST ->
+          ME.disk.place[p] = s; ME.disk.version[p] = node[n].copy[s].version
        :: else
        fi
     :: else

@@ -7,8 +7,9 @@ import unittest
 from tests.harness.processes import ROOT, run
 
 SPEC = ROOT / "lab" / "spec"
-# One rule matters only to a second successor, and one only to a memory guest.
-BOUNDS = {"CATALOG_BEFORE_SERVING": ["-DDAEMONS=3", "-DCATALOGS=1", "-DREFILLS=1"], "GUEST_CHECKS_VERSION": ["-DMEMORY_GUEST"]}
+# One rule matters only to a second successor, and two only to a memory guest.
+BOUNDS = {"CATALOG_BEFORE_SERVING": ["-DDAEMONS=3", "-DCATALOGS=1", "-DREFILLS=1"], "GUEST_CHECKS_VERSION": ["-DMEMORY_GUEST"],
+          "CATALOG_OMITS_DEAD_SLOTS": ["-DMEMORY_GUEST"]}
 
 
 def rules_of(model):

@@ -20,6 +20,7 @@ CheckedVm::CheckedVm(Loop& loop, const MemoryBackend& backend, uint32_t number,
 void CheckedVm::attach_memory_guest() {
   backend_.space.record_as_memory();
   ensure(backend_.cache.accept_guest({}), "a new VM accepts a new guest");
+  backend_.cache.note_guest_checks_versions();
 }
 
 Contents CheckedVm::contents_of(PageNo page) const {

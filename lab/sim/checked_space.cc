@@ -265,6 +265,11 @@ bool CheckedSpace::accept_guest(GuestClaim noted) {
   return is_accepted;
 }
 
+void CheckedSpace::note_guest_checks_versions() {
+  model_.guest_checks_versions = true;
+  vm_.memory.cache.note_guest_checks_versions();
+}
+
 void CheckedSpace::note_resident(PageNo page, Need need) {
   spdlog::trace("{} page {} is resident", model_.spec.name(), page);
   model_.pages.at(page).was_read = true;

@@ -50,6 +50,7 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
   void note_swap_in(PageNo page, Need need, Tier from, Duration took) override;
   bool accept_guest(GuestClaim noted) override;
   GuestClaim claim() const override { return vm_.memory.cache.claim(); }
+  void note_guest_checks_versions() override;
   void note_detached() override;
   Task<> await_detached() override { return vm_.memory.cache.await_detached(); }
   Version version_of(PageNo page) const override;

@@ -78,6 +78,8 @@ struct VmModel {
   uint64_t max_quota = min_quota;
   // The host's disk may have gone back unnoticed, since a memory guest last had its claim accepted.
   bool disk_may_be_old = false;
+  // The pages' guest refuses old versions by itself, so its changes have waited for no catalog.
+  bool guest_checks_versions = false;
   std::vector<Page> pages;
   AllowedFailures& allowed_failures;
   std::function<void(PageNo, Access)> on_access;

@@ -57,6 +57,31 @@ class PageVersions : public testing::Test, protected PagingHost {
     for (PoolServer* server : cluster.pool())
       world.fabric.cut(host.computer().port, server->computer().port);
   }
+  void reconnect_host() {
+    world.fabric.mend_all();
+    host.computer().etcd.cut_off = false;
+  }
+  std::vector<PageNo> absent_pool_pages() {
+    std::vector<PageNo> pages;
+    for (PageNo page = 0; page < kPages; ++page) {
+      if (memory_->is_saved(page) && location_of(page).in_pool()) pages.push_back(page);
+    }
+    return pages;
+  }
+  void evict_by_reading_local_pages(PageNo victim) {
+    for (PageNo page = 0; page < 4 * kPages; ++page) {
+      if (location_of(page % kPages).is_local() && page % kPages != victim)
+        world.run(memory_->access(page % kPages, {}));
+    }
+  }
+  // The pool's catalog goes on listing them.
+  void free_all_pages_without_the_pool() {
+    ASSERT_GT(absent_pool_pages().size(), kResidentPages);
+    cut_host_off();
+    host.computer().etcd.cut_off = false;
+    world.run(memory_->free({0, kPages}));
+    ASSERT_TRUE(world.run_until([&] { return !backend().space.has_pages(); }, 1s));
+  }
   // Behind the guest's back.
   void replace_copy(PageNo page) {
     const PackedPage other = pack(contents_of(draw_content(world.random(), 1)));
@@ -67,8 +92,7 @@ class PageVersions : public testing::Test, protected PagingHost {
     host.lose_power();
     host.computer().disk.restore(std::move(disk));
     cluster.note_lost_disk(host);
-    world.fabric.mend_all();
-    host.computer().etcd.cut_off = false;
+    reconnect_host();
     host.start();
     ASSERT_TRUE(world.run_until([&] { return host.serving(); }, 30s));
   }
@@ -197,6 +221,128 @@ TEST_F(PageVersions, AnOldDiskThatNoOtherNodeCanTellOffersNoStalePage) {
   const Reads reads = read_absent_pages();
   EXPECT_EQ(reads.wrong + reads.other_versions, 0) << reads.text();
   EXPECT_GT(reads.missing, 0);
+}
+
+TEST_F(PageVersions, AChangedPoolPageLeavesItsGuestWhileThePoolIsAway) {
+  const PageNo page = absent_pool_pages().front();
+  world.run(memory_->access(page, {}));
+  write(page);
+  cut_host_off();
+  world.run_for(3s);
+  ASSERT_TRUE(location_of(page).in_pool());
+  evict_by_reading_local_pages(page);
+  EXPECT_FALSE(memory_->is_present(page));
+  EXPECT_TRUE(location_of(page).is_local());
+  EXPECT_EQ(world.run(memory_->access(page, {})), contents_[page]);
+}
+
+// As release 0.1.0 leaves a guest. One of its pages is lost, so that version stays unknown.
+TEST_F(PageVersions, TheChangesOfAGuestThatLacksAVersionWaitForThePool) {
+  const std::vector<PageNo> pages = absent_pool_pages();
+  pager_.reset();
+  ASSERT_TRUE(world.run(backend().space.free({pages[0], 1}, kNever)));
+  const std::shared_ptr<Memory> original = std::exchange(memory_, new_memory());
+  memory_->note_claim(original->noted_claim());
+  for (PageNo page = 0; page < kPages; ++page) memory_->set_saved(page, original->is_saved(page));
+  attach();
+  cut_host_off();
+  world.run_for(3s);
+  const PackedPage other = pack(contents_of(draw_content(world.random(), 1)));
+  EXPECT_FALSE(world.run(backend().space.swap_out(pages[1], other, daemon().now() + 1s)));
+
+  world.run(memory_->free({pages[0], 1}));
+  attach();
+  world.run_for(1s);
+  EXPECT_TRUE(world.run(backend().space.swap_out(pages[1], other, daemon().now() + 1s)));
+}
+
+TEST_F(PageVersions, DeadPoolPagesAreReportedInBatches) {
+  const std::vector<PageNo> pages = absent_pool_pages();
+  int catalogs = 0;
+  const auto observe = world.fabric.on_send;
+  world.fabric.on_send = [&](const Port& from, const Port& to, ByteView message) {
+    observe(from, to, message);
+    pb::Request request;
+    if (&from == &host.computer().port && request.ParseFromString(Bytes(message)) &&
+        request.has_put_catalog())
+      ++catalogs;
+  };
+  for (size_t i = 0; i < 20; ++i) {
+    world.run(memory_->free({pages.at(i * 7), 1}));
+    world.run_for(200ms);
+    ASSERT_TRUE(location_of(pages[i * 7]).is_zero());
+  }
+  world.run_for(6s);
+  world.fabric.on_send = observe;
+  EXPECT_LE(catalogs, 2);
+  put_disk_back({});
+  for (size_t i = 0; i < 20; ++i) EXPECT_FALSE(location_of(pages[i * 7]).is_stored());
+}
+
+TEST_F(PageVersions, APageThatIsOverwrittenAndDemotedAgainOutlastsItsHostsDisk) {
+  std::vector<PageNo> changed = absent_pool_pages();
+  std::erase_if(changed, [](PageNo page) { return page % 4 == 0; });  // No segment empties.
+  std::vector<PageNo> others;
+  for (PageNo page = 0; page < kPages; ++page) {
+    if (!location_of(page).in_pool()) others.push_back(page);
+  }
+  for (const PageNo page : others) world.run(memory_->free({page, 1}));
+  for (const PageNo page : changed) write(page);
+  world.run_for(3s);
+  for (const PageNo page : others) write(page);
+  world.run_for(1s);
+  const std::vector<PageNo> in_pool = absent_pool_pages();
+  ASSERT_NE(std::ranges::find_first_of(changed, in_pool), changed.end());
+  put_disk_back({});
+  for (const PageNo page : in_pool)
+    EXPECT_EQ(backend().cache.version_of(page), memory_->noted_version(page)) << "lost data";
+}
+
+TEST_F(PageVersions, ANewGuestWaitsUntilNoCatalogListsItsPredecessorsPages) {
+  free_all_pages_without_the_pool();
+  pager_.reset();
+  EXPECT_FALSE(backend().cache.accept_guest({})) << "accepted too soon";
+  reconnect_host();
+  world.run(release_guest_pages(daemon(), backend().space));
+  ASSERT_TRUE(backend().cache.accept_guest({}));
+  const GuestClaim successor = backend().cache.claim();
+  put_disk_back({});
+  EXPECT_FALSE(backend().space.has_pages());
+  EXPECT_TRUE(backend().cache.accept_guest(successor));
+}
+
+TEST_F(PageVersions, ThatWaitOutlastsARestart) {
+  free_all_pages_without_the_pool();
+  pager_.reset();
+  host.kill();
+  host.start();
+  ASSERT_TRUE(world.run_until([&] { return host.serving(); }, 30s));
+  EXPECT_FALSE(backend().cache.accept_guest({})) << "accepted too soon";
+  reconnect_host();
+  world.run(release_guest_pages(daemon(), backend().space));
+  EXPECT_TRUE(backend().cache.accept_guest({}));
+}
+
+TEST_F(PageVersions, AVmWhoseDeadPagesComeBackIsNoSwapDisk) {
+  free_all_pages_without_the_pool();
+  put_disk_back({});
+  ASSERT_TRUE(backend().space.has_pages());
+  EXPECT_TRUE(backend().space.spec().is_memory());
+  attach();
+  for (PageNo page = 0; page < kPages; ++page)
+    ASSERT_EQ(world.run(memory_->access(page, {})), kZeros);
+  EXPECT_TRUE(world.run_until([&] { return !backend().space.has_pages(); }, 10s));
+}
+
+TEST_F(PageVersions, AQuotaIsNotLoweredBelowWhatARecoveryWouldFind) {
+  constexpr uint64_t kQuota = kResidentPages * kPageSize;
+  free_all_pages_without_the_pool();
+  EXPECT_FALSE(world.run(host.shard().set_quota("0", kQuota))) << "lowered too soon";
+  reconnect_host();
+  world.run_for(1s);
+  ASSERT_TRUE(world.run(host.shard().set_quota("0", kQuota)));
+  put_disk_back({});
+  EXPECT_EQ(backend().space.spec().quota_bytes(), kQuota);
 }
 
 // Two daemons that start on copies of one disk know nothing of each other's guests.

@@ -22,6 +22,7 @@ PagingGuest::PagingGuest(Loop& loop, Random& random, const MemoryBackend& backen
       stats_(stats),
       pages_(drawn.pages) {
   backend_.space.record_as_memory();
+  backend_.cache.note_guest_checks_versions();
 }
 
 Task<> PagingGuest::warm() {

@@ -102,8 +102,7 @@ void SegmentTable::mark_current(PageEntry entry) {
   segment.current_sum += summer_.term(entry);
 }
 
-// An overwrite has had its catalog before it gets here. Another would say nothing new, and cost two
-// nodes a commit.
+// A swap disk's overwrite has had its catalog before it gets here. Another would say nothing new.
 void SegmentTable::mark_dead(PageEntry entry) {
   const PageLocation location = entry.location;
   Segment& segment = at(location.segment());
@@ -111,7 +110,7 @@ void SegmentTable::mark_dead(PageEntry entry) {
   const bool is_omitted = withheld != segment.withheld.end() && withheld->second.was_omitted;
   if (test_bit(segment.current, location.slot())) {
     segment.current_sum -= summer_.term(entry);
-    if (!is_omitted) change(location.segment());
+    if (!is_omitted) change_lazily(segment);
   }
   set_bit(segment.current, location.slot(), false);
 }
@@ -138,14 +137,21 @@ bool SegmentTable::stop_withholding(Serial name, uint32_t slot) {
 
 std::set<Serial> SegmentTable::take_changes() {
   ++round_;
+  has_urgent_changes_ = false;
   return std::exchange(changes_, {});
 }
 
 Segment& SegmentTable::change(SegmentHandle handle) {
   Segment& segment = at(handle);
-  if (std::exchange(segment.changed_in_round, round_) != round_) changes_.insert(segment.name);
+  change_lazily(segment);
+  has_urgent_changes_ = true;
   changed_.notify();
   return segment;
+}
+
+void SegmentTable::change_lazily(Segment& segment) {
+  if (changes_.empty()) changed_.notify();
+  if (std::exchange(segment.changed_in_round, round_) != round_) changes_.insert(segment.name);
 }
 
 }  // namespace tierswap

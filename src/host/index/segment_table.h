@@ -92,7 +92,7 @@ class SegmentTable {
   void remove_live_bytes(PageLocation location);
   void mark_current(PageEntry entry);
   // Takes the slot out of all later catalogs, once a change that takes its page out of the pool has
-  // been appended to the journal.
+  // been appended to the journal. That is not urgent: whoever needs such a catalog asks for one.
   void mark_dead(PageEntry entry);
   // Takes the slot out of the catalog for as long as a change to its page waits.
   void withhold(PageEntry entry, bool omits_at_once = false);
@@ -103,11 +103,13 @@ class SegmentTable {
   // The names of segments that were added, changed or erased since the last call.
   std::set<Serial> take_changes();
   bool has_changes() const { return !changes_.empty(); }
+  bool has_urgent_changes() const { return has_urgent_changes_; }
   void mark_changed(Serial name) { change(by_name_.at(name)); }
   Signal& changed() { return changed_; }
 
  private:
   Segment& change(SegmentHandle handle);
+  void change_lazily(Segment& segment);
 
   const SlotSummer summer_;
   mutable std::mutex mutex_;  // The loop holds it to add or erase a segment, or change its holders.
@@ -120,6 +122,7 @@ class SegmentTable {
   uint64_t cached_bytes_ = 0;
   BytesByHolders by_holders_;
   std::set<Serial> changes_;
+  bool has_urgent_changes_ = false;
   uint64_t round_ = 1;  // Counts the calls of take_changes().
   Signal changed_;
 };

@@ -4,8 +4,8 @@
 
 namespace tierswap {
 
-Task<> note_missing_versions(Loop& loop, GuestMemory& memory, const SwapCache& cache) {
-  if (memory.has_all_versions()) co_return;
+Task<> note_missing_versions(Loop& loop, GuestMemory& memory, SwapCache& cache) {
+  if (memory.has_all_versions()) co_return cache.note_guest_checks_versions();
   bool has_all = true;
   for (PageNo page = 0; page < memory.pages(); ++page) {
     if (memory.is_saved(page) && memory.noted_version(page) == Version::none) {
@@ -15,7 +15,9 @@ Task<> note_missing_versions(Loop& loop, GuestMemory& memory, const SwapCache& c
     }
     if ((page + 1) % tuning::kAdoptedPagesPerTurn == 0) co_await loop.yield();
   }
-  if (has_all) memory.note_all_versions();
+  if (!has_all) co_return;
+  memory.note_all_versions();
+  cache.note_guest_checks_versions();
 }
 
 }  // namespace tierswap

@@ -20,6 +20,7 @@ inline bool is_expected(const GuestMemory& memory, PageNo page, Version found) {
 
 // Release 0.1.0 saved pages without noting their versions. This notes those that the index has,
 // which are as trustworthy as that release made them. Call it once the guest's claim is accepted.
-Task<> note_missing_versions(Loop& loop, GuestMemory& memory, const SwapCache& cache);
+// Once no version is missing, it tells the cache so.
+Task<> note_missing_versions(Loop& loop, GuestMemory& memory, SwapCache& cache);
 
 }  // namespace tierswap

@@ -32,6 +32,11 @@ CatalogPublisher::CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploa
   index_.on_pages_left_pool = withholdings_.on_release = [this] {
     if (withholdings_.all.empty()) note_unlisted();
   };
+  // An earlier run may have ended before it reported its dead slots.
+  for (const auto& [id, vm] : index_.vms()) {
+    if (vm.spec.is_memory() && vm.guest.swap_outs > 0 && segments_.count() > 0)
+      listed_pages_[id] = vm.spec.quota_bytes() / kPageSize;
+  }
   scope_.spawn(watch_incarnations());
   scope_.spawn(publish_loop());
   if (spares_lost_disk_) scope_.spawn(await_first_change());
@@ -79,6 +84,21 @@ void CatalogPublisher::note_unlisted() {
   unlisted_.pages = bounds.pages;
   std::atomic_signal_fence(std::memory_order_release);
   unlisted_.is_known = bounds.is_known;
+}
+
+uint64_t CatalogPublisher::listed_pages(VmId vm) const {
+  const auto found = listed_pages_.find(vm);
+  return found == listed_pages_.end() ? 0 : found->second;
+}
+
+void CatalogPublisher::count_listed_pages() {
+  listed_in_last_made_.clear();
+  for (const auto& [id, vm] : index_.vms()) {
+    if (vm.is_swap_disk()) continue;
+    const uint64_t pages = std::min(vm.used_pages(), vm.pool_pages + vm.departing.size());
+    listed_in_last_made_[id] = pages;
+    listed_pages_[id] = std::max(listed_pages(id), pages);
+  }
 }
 
 bool CatalogPublisher::is_only_late() const {
@@ -131,9 +151,17 @@ Task<> CatalogPublisher::await_first_change() {
   segments_.changed().notify();
 }
 
+Task<> CatalogPublisher::await_due() {
+  while (!is_publish_due_ && !segments_.has_urgent_changes()) {
+    const Time due = segments_.has_changes() ? answered_at_ + tuning::kLazyCatalogInterval : kNever;
+    if (loop_.now() >= due) co_return;
+    co_await segments_.changed().wait(due);
+  }
+}
+
 Task<> CatalogPublisher::publish_loop() {
   for (;;) {
-    while (!is_publish_due_ && !segments_.has_changes()) co_await segments_.changed().wait();
+    co_await await_due();
     while (links_.withholds_state() || !choose_replicas()) {
       no_progress_timer_.note_failure();
       co_await links_.changed().wait();
@@ -148,6 +176,7 @@ Task<> CatalogPublisher::publish_loop() {
         (replicas_have_last_ && began <= answered_at_ + tuning::kCatalogTrustTime);
     pb::CatalogUpdate update = make_update(may_omit);
     note_unlisted();
+    count_listed_pages();
     cursor_ = cursor_after(update);
     is_publish_due_ = !may_omit || is_unfinished(update);
     const Result<> stored = co_await send(std::move(update));
@@ -214,6 +243,7 @@ Task<Result<>> CatalogPublisher::send(pb::CatalogUpdate update) {
   const size_t needed = reply.third_nodes_needed();
   lacks_third_record_ = needed > 0 && !co_await floor_.record(number, std::move(pair), needed);
   stored_on_pair_ = made_;
+  listed_pages_ = listed_in_last_made_;
   if (!lacks_third_record_) co_return {};
   published_.notify();
   rare_path<"host: a catalog gets no third record">();

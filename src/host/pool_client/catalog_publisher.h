@@ -2,6 +2,10 @@
 // retires each segment once a catalog has shown it to be empty. A catalog is stored on two pool
 // nodes, its replicas, and counts as stored only once it has a third record (floor_recorder.h). The
 // rules are in journal/002-the-catalog.md. The publisher belongs to the shard's loop.
+//
+// A memory guest's pages change first, and their dead slots are reported later, in batches. Every
+// catalog leaves out all slots that have died so far, so none lists two versions of a page, or the
+// pages of two guests of a VM.
 #pragma once
 
 #include "format/catalog_digest.h"
@@ -37,6 +41,9 @@ class CatalogPublisher {
   // has stored one. The rollback marker keeps it, and without that it may be any number.
   uint64_t unconfirmed_pages(VmId vm) const;
 
+  // An upper bound on the pages that a recovery would find for a memory VM, dead ones included.
+  uint64_t listed_pages(VmId vm) const;
+
   // Has the next catalogs list a departing page's copy.
   void list(Departure& departure, PageEntry copy);
   // Cancels a departure. Returns whether a recovery might still find its copy, which is so until
@@ -66,9 +73,11 @@ class CatalogPublisher {
   // The pool may then just have turned slow, which is no reason to refuse anything.
   bool is_only_late() const;
   Task<> publish_loop();
+  Task<> await_due();
   Task<> watch_incarnations();
   Task<> await_first_change();
   void note_unlisted();
+  void count_listed_pages();
   bool choose_replicas();
   Task<Result<>> send(pb::CatalogUpdate update);
   Task<pb::Reply> while_replicas_respond(Task<pb::Reply> call);
@@ -96,8 +105,10 @@ class CatalogPublisher {
 
   uint64_t made_ = 0;  // Each part takes a number, and the catalog has that of its last part.
   uint64_t acknowledged_ = 0;
-  uint64_t acknowledged_in_full_ = 0;  // The last that omitted every withheld slot.
-  uint64_t stored_on_pair_ = 0;        // The last, with or without a third record.
+  uint64_t acknowledged_in_full_ = 0;      // The last that omitted every withheld slot.
+  uint64_t stored_on_pair_ = 0;            // The last, with or without a third record.
+  std::map<VmId, uint64_t> listed_pages_;  // The most in that one, or in any later.
+  std::map<VmId, uint64_t> listed_in_last_made_;
   Time answered_at_;
   std::array<Link, 2> replicas_;
   bool replicas_have_last_ = false;  // They stored the last update.

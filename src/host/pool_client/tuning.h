@@ -56,6 +56,9 @@ constexpr size_t kCatalogHistoryParts = 16;
 // first. A longer time saves round trips, but puts more writes in doubt when the pool fails
 // (journal/132).
 constexpr Duration kCatalogTrustTime = 20ms;
+// A catalog that would only report dead slots follows the last one after this long. Room does not
+// depend on it, since a refill, a compaction or an emptied segment gets its catalog at once.
+constexpr Duration kLazyCatalogInterval = 5s;
 // How soon after its first change a recovered host begins to delete segments again.
 constexpr Duration kFirstChangePollInterval = 200ms;
 // A lost request to drop segments costs little: the next reconciliation finds them.

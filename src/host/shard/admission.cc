@@ -270,8 +270,8 @@ Task<Result<>> Admission::set_quota_now(std::string name, uint64_t quota_bytes) 
   if (result) result = co_await reserve(spec);
   if (result) result = co_await registry_.put_vm(spec);
   if (result) co_await found->second->shed_copies(quota_bytes / kPageSize);
-  if (result && !(result = fits(vm, quota_bytes))) {
-    // The guest has gone on writing. A refusal must leave nothing that a recovery could find.
+  if (result && !(result = co_await fits_after_recovery(vm, quota_bytes))) {
+    // A refusal must leave nothing that a recovery could find.
     const Result<> undone = co_await registry_.put_vm(vm.spec);
     if (!undone) result = fail(Code::unreachable, undone.error().message);
   }
@@ -287,6 +287,20 @@ Task<Result<>> Admission::set_quota_now(std::string name, uint64_t quota_bytes) 
   }
   release_unneeded_backing();
   co_return result;
+}
+
+// The guest may have gone on writing. And a recovery also finds the dead pages that no catalog has
+// reported yet, and would raise the quota to hold them.
+Task<Result<>> Admission::fits_after_recovery(const VmState& vm, uint64_t quota_bytes) {
+  const Time deadline = loop_.now() + tuning::kManifestUnreachableTimeout;
+  while (fits(vm, quota_bytes) && catalog_.listed_pages(vm.id()) * kPageSize > quota_bytes) {
+    if (co_await catalog_.publish({loop_.now(), deadline}, CatalogNeed::pair)) continue;
+    co_return fail(Code::no_space,
+                   fmt::format("the pool may still hold more than {} of VM {}, and cannot be "
+                               "reached; try again when it is back",
+                               format_size(quota_bytes), vm.spec.name()));
+  }
+  co_return fits(vm, quota_bytes);
 }
 
 Result<> Admission::validate(const pb::VmSpec& spec) const {

@@ -49,6 +49,7 @@ class Admission {
   Task<Result<>> add_now(pb::VmSpec spec);
   Task<Result<>> remove_now(std::string name, bool is_abandoned);
   Task<Result<>> set_quota_now(std::string name, uint64_t quota_bytes);
+  Task<Result<>> fits_after_recovery(const VmState& vm, uint64_t quota_bytes);
   Result<> validate(const pb::VmSpec& spec) const;
   Task<Result<>> reserve(pb::VmSpec spec);
   Task<bool> await_journal_room();

@@ -215,10 +215,13 @@ void Vm::note_swap_out(PageNo page, const PackedPage& contents, Change change) {
 // they first pass to a guest that does not exist. Their own could otherwise return and change one.
 Task<Result<>> Vm::free(PageRange pages, Time deadline) {
   const Time began = loop_.now();
+  const auto renewed_deadline = [&] {
+    return deadline == kNever ? kNever : deadline + (loop_.now() - began);
+  };
   const bool disowns = has_refused_guest_ && spec().is_memory() && writer_.lacks_third_record();
   const CatalogNeed need = disowns ? CatalogNeed::pair : CatalogNeed::third_record;
   if (disowns) make_next_guest();
-  if (spec().is_memory() && !writer_.can_change_pool_pages())
+  if (spec().is_memory() && !writer_.can_change_pool_pages(state_))
     co_await free_local_pages(pages, deadline);
   bool submitted_any = false;
   for (PageNo page = pages.first, slices = 1; page < pages.end(); ++slices) {
@@ -228,8 +231,7 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
     page = state_.table.first_to_free(ahead);
     if (page < ahead.end()) {
       const PageRange slice{page, std::min(tuning::kFreeSlicePages, pages.end() - page)};
-      const Time slice_deadline = deadline == kNever ? kNever : deadline + (loop_.now() - began);
-      const auto submitted = co_await writer_.submit_free(state_, slice, slice_deadline, need);
+      const auto submitted = co_await writer_.submit_free(state_, slice, renewed_deadline(), need);
       if (!submitted) {
         note_refusal(submitted.error());
         // The pool may be in reach, and still take no catalog.
@@ -249,6 +251,9 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
   co_await (submitted_any ? index_writer_.durable() : loop_.yield());
   // That includes an earlier free, for which a page was skipped.
   if (state_.is_swap_disk()) co_await writer_.unrecorded().await_recorded(state_.id(), pages);
+  // The next guest needs this; see accept_guest().
+  if (!state_.guest_checks_versions && !has_pages())
+    co_return co_await writer_.await_unlisted(state_.id(), renewed_deadline());
   co_return {};
 }
 
@@ -304,7 +309,7 @@ bool Vm::is_zero(PageNo page) const {
 
 // A change needs a catalog, which any two nodes can take, and nothing from the page's holders.
 bool Vm::is_unreachable(PageNo page) const {
-  return is_in_pool(page) && !writer_.can_change_pool_pages();
+  return is_in_pool(page) && !writer_.can_change_pool_pages(state_);
 }
 
 void Vm::record_as_memory() {
@@ -331,6 +336,9 @@ void Vm::record_holder_user(std::optional<uint32_t> user) {
 // A recovery has proved its pages current, and has learnt from one of them whose they are. The
 // count keeps out a guest that has swapped out since the recovery, on a later state of this disk or
 // on another, and one whose swap-outs the lost disk had missed.
+//
+// A new guest also waits until the pool's catalog lists no dead page of the last one. A recovery
+// would otherwise give the VM back to that guest.
 bool Vm::accept_guest(GuestClaim noted) {
   const VmState::Guest known = state_.pending_guest;
   const bool is_signed =
@@ -344,7 +352,7 @@ bool Vm::accept_guest(GuestClaim noted) {
   } else if (!is_signed || noted.guest != known.id || noted.swap_outs > known.swap_outs) {
     // One that has swapped out is refused once even by an empty VM, or it would lose its claim.
     const bool has_claim = is_signed && noted.swap_outs > 0 && !has_refused_guest_;
-    has_refused_guest_ = has_claim || state_.used_pages() + state_.incoming_pages > 0;
+    has_refused_guest_ = has_claim || has_pages() || writer_.has_listed_pages(state_.id());
     if (has_refused_guest_) return false;
     make_next_guest();
   }
@@ -388,6 +396,7 @@ void Vm::note_resident(PageNo page, Need need) {
 }
 
 void Vm::note_detached() {
+  state_.guest_checks_versions = false;
   has_refused_guest_ = false;
   refusal_ended_.notify();
   if (!std::exchange(is_detaching_, true)) detaching_.spawn(unmark_resident_pages());

@@ -58,6 +58,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   void record_holder_user(std::optional<uint32_t> user) override;
   bool accept_guest(GuestClaim noted) override;
   GuestClaim claim() const override;
+  void note_guest_checks_versions() override { state_.guest_checks_versions = true; }
   void note_resident(PageNo page, Need need) override;
   void note_evicting(PageNo page) override { index_writer_.set_in_guest(state_, page, false); }
   void note_detached() override;

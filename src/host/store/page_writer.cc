@@ -23,6 +23,11 @@ std::unexpected<Error> over_quota() {
   return fail(Code::over_quota, "the VM is at its swap quota");
 }
 
+std::unexpected<Error> pool_is_away() {
+  rare_path<"host: a change to a pool page is refused">();
+  return fail(Code::no_space, "the page is in the pool, which cannot be reached");
+}
+
 }  // namespace
 
 VmState* if_unchanged(Index& index, const MovedRecord& record) {
@@ -32,8 +37,8 @@ VmState* if_unchanged(Index& index, const MovedRecord& record) {
   return vm->table.get(page) == record.from && !vm->table.is_busy(page) ? vm : nullptr;
 }
 
-// Returns when no page in the ranges is busy, the catalog lists none of them, and the next commit
-// has room for more changes.
+// Returns when no page in the ranges is busy, none needs a catalog, and the next commit has room
+// for more changes.
 Task<Result<>> PageWriter::await_changeable(VmState& vm, std::span<const PageRange> ranges,
                                             Withholding& withheld, Deadline timeout,
                                             bool needs_recording, CatalogNeed need) {
@@ -44,18 +49,18 @@ Task<Result<>> PageWriter::await_changeable(VmState& vm, std::span<const PageRan
     }
     bool busy = index_writer_.next_commit_is_full();
     bool listed = false;
+    const bool needs_catalog = !vm.guest_checks_versions;
     for (const PageRange pages : ranges) {
       vm.table.for_each(pages, [&](PageNo page, PageEntry entry) {
         busy |= vm.table.is_busy(page);
-        listed |= entry.location.in_pool() && withheld.add(page, need);
+        listed |= needs_catalog && entry.location.in_pool() && withheld.add(page, need);
         if (Departure* departure = vm.departure_of(page))
-          listed |= catalog_.unlist(*departure, need);
+          listed |= catalog_.unlist(*departure, need) && needs_catalog;
       });
     }
     if (listed) {
       if (co_await catalog_.publish(timeout, need)) continue;
-      rare_path<"host: a change to a pool page is refused">();
-      co_return fail(Code::no_space, "the page is in the pool, which cannot be reached");
+      co_return pool_is_away();
     }
     if (!busy) co_return {};
     rare_path<"host: a change waits for an earlier one">();
@@ -123,6 +128,13 @@ Task<Result<>> PageWriter::submit_free(VmState& vm, PageRange pages, Time deadli
   co_return {};
 }
 
+Task<Result<>> PageWriter::await_unlisted(VmId vm, Time deadline) {
+  if (has_listed_pages(vm) &&
+      !co_await catalog_.publish({loop_.now(), deadline}, CatalogNeed::pair))
+    co_return pool_is_away();
+  co_return {};
+}
+
 // If a page's eviction starts first, its copy may be needed, and stays.
 Task<> PageWriter::drop_copies(std::vector<PageRef> pages) {
   std::vector<MovedRecord> copies;
@@ -150,22 +162,22 @@ Task<uint64_t> PageWriter::take_back(std::span<const MovedRecord> records) {
   co_return written;
 }
 
-// Calls `change` for each page that is still as it was found, once no catalog lists it. It
-// passes over departing pages.
+// Calls `change` for each page that is still as it was found, once it needs no catalog. It passes
+// over departing pages.
 Task<> PageWriter::change_in_background(BackgroundChange kind, std::span<const MovedRecord> records,
                                         std::function<void(VmState&, const MovedRecord&)> change) {
   std::map<VmId, std::unique_ptr<Withholding>> withheld;
   std::vector<MovedRecord> due;
   for (const MovedRecord& record : records) {
-    if (!if_unchanged(index_, record)) continue;
-    if (const auto [vm, page] = record.ref; record.from.location.in_pool()) {
-      if (!catalog_.is_reachable()) continue;
-      if (on_background_change) on_background_change(vm, page, kind);
-      auto& slots = withheld[vm];
-      if (!slots) slots.reset(new Withholding(catalog_.withhold(index_, vm)));
-      slots->add(page);
-    }
+    const VmState* vm = if_unchanged(index_, record);
+    const bool in_pool = record.from.location.in_pool();
+    if (!vm || (in_pool && !can_change_pool_pages(*vm))) continue;
     due.push_back(record);
+    if (in_pool && on_background_change) on_background_change(vm->id(), record.ref.page, kind);
+    if (!in_pool || vm->guest_checks_versions) continue;
+    auto& slots = withheld[vm->id()];
+    if (!slots) slots.reset(new Withholding(catalog_.withhold(index_, vm->id())));
+    slots->add(record.ref.page);
   }
   const bool is_unlisted =
       withheld.empty() || co_await catalog_.publish(loop_.now() + tuning::kBackgroundChangeTimeout);
@@ -173,7 +185,8 @@ Task<> PageWriter::change_in_background(BackgroundChange kind, std::span<const M
     while (index_writer_.next_commit_is_full()) co_await index_writer_.durable();
     VmState* vm = if_unchanged(index_, record);
     if (!vm || vm->departing.contains(record.ref.page)) continue;
-    if (is_unlisted || record.from.location.is_local()) change(*vm, record);
+    if (is_unlisted || record.from.location.is_local() || !withheld.contains(vm->id()))
+      change(*vm, record);
   }
   withheld.clear();
   if (!due.empty()) co_await index_writer_.durable();

@@ -5,6 +5,9 @@
 // kept from making room. Instead it checks every condition again after each wait, and then appends
 // to the journal without waiting in between.
 //
+// The pages of a guest that checks its versions wait for no catalog. A recovery may then find an
+// overwritten pool copy, which that guest refuses.
+//
 // A swap disk's change also needs its commit recorded off this machine. It is refused if that is
 // seen to be impossible beforehand. Once it is appended, it waits for as long as that takes.
 #pragma once
@@ -65,6 +68,13 @@ class PageWriter {
   Duration longest_wait_for_room(VmId vm) const { return local_.longest_wait(vm); }
   // Otherwise a change to a page that is in the pool would have to wait.
   bool can_change_pool_pages() const { return catalog_.is_reachable(); }
+  bool can_change_pool_pages(const VmState& vm) const {
+    return vm.guest_checks_versions || can_change_pool_pages();
+  }
+  // For a memory VM without pages: whether a recovery could still find dead ones, and a wait until
+  // it cannot.
+  bool has_listed_pages(VmId vm) const { return catalog_.listed_pages(vm) > 0; }
+  Task<Result<>> await_unlisted(VmId vm, Time deadline);
   uint64_t unlisted_pages(const VmState& vm) const { return catalog_.unlisted_pages(vm); }
   uint64_t unconfirmed_pages(VmId vm) const { return catalog_.unconfirmed_pages(vm); }
   bool lacks_third_record() const { return catalog_.lacks_third_record(); }

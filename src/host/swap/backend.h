@@ -78,6 +78,9 @@ class SwapCache {
   virtual bool accept_guest(GuestClaim noted) = 0;
   // As of the last swap-out that is durable. The guest notes it before it gives up the page.
   virtual GuestClaim claim() const = 0;
+  // The accepted guest has noted the version of each saved page, and will never take another (see
+  // pager/page_versions.h). Until it detaches, no change to its pages waits for the pool.
+  virtual void note_guest_checks_versions() = 0;
 
   // Call it once the page is installed in the guest.
   virtual void note_resident(PageNo page, Need need) = 0;
@@ -106,7 +109,7 @@ class Backpressure {
  public:
   virtual ~Backpressure() = default;
 
-  // Whether changing the page takes a round trip to the pool.
+  // Whether the page is in the pool, or on its way there.
   virtual bool is_in_pool(PageNo page) const = 0;
   // Whether changing the page would now wait for the pool. This is an estimate.
   virtual bool is_unreachable(PageNo page) const = 0;

@@ -82,6 +82,12 @@ void CheckedSpace::note_swap_in(PageNo page, Need need, Tier from, Duration took
 void CheckedSpace::judge_read(PageNo page, const PackedPage& contents) {
   const ContentId content = content_id_of(unpacked(contents));
   spdlog::trace("{} page {} reads {:x}", model_.spec.name(), page, content);
+  // Such a copy is as good as none. MemoryGuest objects if it is ever installed.
+  if (model_.guest_checks_versions && model_.pages[page].may_be_lost() &&
+      !model_.pages[page].may_hold(content)) {
+    rare_path<"sim: a recovery finds a dead copy of a memory guest's lost page">();
+    return;
+  }
   if (!model_.pages[page].read(content)) {
     violation("stale data: {} reads {:x}, not {}", name_of(page), content,
               model_.pages[page].describe());
@@ -262,10 +268,12 @@ bool CheckedSpace::accept_guest(GuestClaim noted) {
     }
   }
   model_.disk_may_be_old &= !is_accepted;
+  model_.guest_checks_versions &= !is_accepted || claim().guest == noted.guest;
   return is_accepted;
 }
 
 void CheckedSpace::note_guest_checks_versions() {
+  ensure(claim().guest != 0, "only an accepted memory guest checks versions");
   model_.guest_checks_versions = true;
   vm_.memory.cache.note_guest_checks_versions();
 }

@@ -58,6 +58,10 @@ struct PooledGuest : PagingHost {
     }(*this, writes, first));
     return finishes(limit);
   }
+  Task<> detach_and_release() {
+    dynamic_cast<CheckedSpace&>(*guest(0).space()).note_detached();
+    return release_guest_pages(host.computer().process, *guest(0).space());
+  }
   bool finishes(Duration limit) {
     return world.run_until([&] { return touching->size() == 0 || is_stopped; }, limit) &&
            !is_stopped;
@@ -251,7 +255,7 @@ TEST(GuestPage, TheLocalPagesOfAGuestThatHasExitedAreFreedWhileThePoolIsAway) {
   run.world.run_for(3s);
   ASSERT_GT(run.host.shard().status().vms(0).local_pages(), 0);
   Scope release;
-  release.spawn(release_guest_pages(run.host.computer().process, *run.guest(0).space()));
+  release.spawn(run.detach_and_release());
   run.world.run_for(1s);
   EXPECT_EQ(run.host.shard().status().vms(0).local_pages(), 0);
   EXPECT_GT(run.host.shard().status().vms(0).pool_pages(), 0);
@@ -264,7 +268,7 @@ TEST(GuestPage, TheLocalPagesOfAGuestThatHasExitedAreFreedWhileThePoolTakesNoCat
   leave_no_pair_for_a_catalog(run);
   run.world.run_for(3s);
   Scope release;
-  release.spawn(release_guest_pages(run.host.computer().process, *run.guest(0).space()));
+  release.spawn(run.detach_and_release());
   run.world.run_for(30s);
   EXPECT_EQ(run.host.shard().status().vms(0).local_pages(), 0);
   EXPECT_GT(run.host.shard().status().vms(0).pool_pages(), 0);

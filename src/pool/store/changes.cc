@@ -76,6 +76,17 @@ Bytes floor(OwnerId owner, const pb::CatalogFloor& floor) {
   });
 }
 
+Bytes witness(const pb::Witness& ids) {
+  return encoded([&](auto& change) { *change.mutable_witness() = ids; });
+}
+
+Bytes head(OwnerId owner, const pb::SealedHead& head) {
+  return encoded([&](auto& change) {
+    change.mutable_head()->set_owner(std::to_underlying(owner));
+    *change.mutable_head()->mutable_head() = head;
+  });
+}
+
 Bytes manifest(OwnerId owner, const pb::SealedManifest& manifest) {
   return encoded([&](auto& change) {
     change.mutable_manifest()->set_owner(std::to_underlying(owner));

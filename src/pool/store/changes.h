@@ -16,6 +16,8 @@ Bytes fence(OwnerId owner, Epoch epoch, const pb::HostSignature& proof);
 Bytes progress(OwnerId owner, const pb::CommitCounter& counter);
 Bytes progress(const pb::PoolChange::Progress& held);
 Bytes floor(OwnerId owner, const pb::CatalogFloor& floor);
+Bytes witness(const pb::Witness& ids);
+Bytes head(OwnerId owner, const pb::SealedHead& head);
 Bytes manifest(OwnerId owner, const pb::SealedManifest& manifest);
 Bytes signature_sample(OwnerId owner, uint32_t number, ByteView signature);
 Bytes pairings(const pb::Pairings& pairings);

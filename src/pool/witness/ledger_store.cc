@@ -1,0 +1,72 @@
+#include "pool/witness/ledger_store.h"
+
+#include "format/manifest.h"
+#include "pool/store/changes.h"
+#include "rpc/server.h"
+
+namespace tierswap {
+
+Task<pb::Reply> LedgerStore::record(OwnerId owner, pb::LedgerRecord record) {
+  if (record.head().ByteSizeLong() > kMaxSealedHeadBytes)
+    co_return error_reply({Code::invalid, "the ledger's head is larger than any host makes"});
+  pb::Reply reply;
+  pb::LedgerReceipt& receipt = *reply.mutable_ledger_receipt();
+  if (record.has_catalog()) receipt.set_refused_catalog(!catalogs_.add(owner, record.catalog()));
+  if (record.has_manifest()) add(owner, record.manifest());
+  if (record.has_head()) journal_.append(pool_change::head(owner, record.head()));
+  if (record.has_head() || record.has_catalog() || record.has_manifest())
+    co_await journal_.durable();
+  *receipt.mutable_witness() = state_.witness();
+  *receipt.mutable_head() = state_.head_of(owner).number();
+  *receipt.mutable_catalog() = encode(catalogs_.highest_durable(owner));
+  *receipt.mutable_manifest() = state_.manifest_of(owner).number();
+  co_return reply;
+}
+
+Task<pb::Reply> LedgerStore::read(OwnerId owner, pb::ReadLedger request) {
+  co_await journal_.durable();
+  pb::Reply reply;
+  pb::LedgerCopy& copy = *reply.mutable_ledger_copy();
+  *copy.mutable_witness() = state_.witness();
+  if (state_.head_of(owner).has_number()) *copy.mutable_head() = state_.head_of(owner);
+  if (state_.manifests().contains(owner)) *copy.mutable_manifest() = state_.manifest_of(owner);
+  if (state_.catalogs().contains(owner)) {
+    const HeldCatalog& held = state_.catalog_of(owner);
+    if (request.has_catalog()) {
+      *copy.mutable_catalog() = held.update_for(decode(request.catalog()));
+    } else {
+      *copy.mutable_catalog()->mutable_catalog() = held.head();
+    }
+  }
+  if (state_.fences().contains(owner)) *copy.mutable_fence() = state_.fence_proof_of(owner);
+  copy.set_has_segments(segments_.used_by(owner) > 0);
+  for (const auto& [id, member] : state_.members()) {
+    if (member.state() != pb::PoolMember::LEFT) *copy.add_members() = member;
+  }
+  add_what_0_1_0_left(owner, copy);
+  co_return reply;
+}
+
+void LedgerStore::add_what_0_1_0_left(OwnerId owner, pb::LedgerCopy& copy) const {
+  const pb::PoolChange::Progress& left = state_.legacy_progress_of(owner);
+  if (left.has_counter()) *copy.add_legacy_counters() = left.counter();
+  if (left.has_last_changed()) *copy.add_legacy_counters() = left.last_changed();
+  if (left.has_floor()) *copy.mutable_legacy_floor() = left.floor();
+}
+
+// A host must be able to start and to add VMs in a full pool, so a manifest may use the reserve.
+// But it leaves half of what is free, or the journal could run out.
+bool LedgerStore::add(OwnerId owner, const pb::SealedManifest& manifest) {
+  const pb::SealedManifest& held = state_.manifest_of(owner);
+  if (decode(manifest.number()) <= decode(held.number())) return true;
+  const uint64_t bytes = manifest.ByteSizeLong();
+  const uint64_t growth = bytes - std::min(bytes, held.ByteSizeLong());
+  if (bytes > kMaxManifestBytes + kManifestSealBytes + kMaxHostSignatureBytes ||
+      (bytes > kBlockSize &&
+       2 * Journal::room_for_state(growth) > journal_.free_extents() * journal_.extent_bytes()))
+    return false;
+  journal_.append(pool_change::manifest(owner, manifest));
+  return true;
+}
+
+}  // namespace tierswap

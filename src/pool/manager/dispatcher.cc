@@ -40,6 +40,8 @@ std::optional<pb::Reply> check_fence(Fences& fences, const pb::Request& request)
   const OwnerId owner{request.owner()};
   const Epoch epoch{request.epoch()};
   if (epoch < fences.highest(owner)) return fenced(fences.highest(owner), fences.proof_of(owner));
+  if (request.has_record_ledger() && !request.has_signature() && epoch > fences.highest(owner))
+    return error_reply({Code::conflict, "this node has yet to see the signature of that epoch"});
   if (request.has_signature() || !request.has_read_segment())
     fences.raise(owner, epoch, request.signature());
   return {};
@@ -107,6 +109,8 @@ Task<pb::Reply> OwnerDispatcher::answer(std::string caller, pb::Request request)
     const CommitCounter disk = decode(request.record_progress());
     co_return host_counters_.with_manifest(owner, co_await host_counters_.report(owner, disk));
   }
+  if (request.has_read_ledger() && request.epoch() == 0)
+    co_return co_await ledgers_.read(owner, request.read_ledger());
   if (auto refusal = check_fence(fences_, request)) co_return std::move(*refusal);
   pb::Reply reply = co_await dispatch(std::move(request));
   reply.clear_inventory_version();
@@ -148,6 +152,10 @@ Task<pb::Reply> OwnerDispatcher::dispatch(pb::Request request) {
       for (const auto& name : request.suspect_segments().names())
         scrub_.suspect({owner, decode(name)});
       co_return {};
+    case pb::Request::kRecordLedger:
+      co_return co_await ledgers_.record(owner, std::move(*request.mutable_record_ledger()));
+    case pb::Request::kReadLedger:
+      co_return co_await ledgers_.read(owner, request.read_ledger());
     case pb::Request::kFence:
       co_return co_await fence(owner, decode(request.fence()));
     case pb::Request::kRecordProgress:

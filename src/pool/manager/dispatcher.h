@@ -20,6 +20,7 @@
 #include "pool/repair/scrub.h"
 #include "pool/store/pool_state.h"
 #include "pool/store/segment_store.h"
+#include "pool/witness/ledger_store.h"
 
 namespace tierswap {
 
@@ -36,7 +37,7 @@ class OwnerDispatcher {
                   Grants& grants, const Membership& membership, HostCounters& host_counters,
                   const CatchUp& catch_up, ReplicaTracker& replicas, Scrub& scrub,
                   SegmentForwarder& segment_forwarder, CatalogForwarder& catalog_forwarder,
-                  HostRelay& relay)
+                  HostRelay& relay, LedgerStore& ledgers)
       : journal_(journal),
         state_(state),
         store_(store),
@@ -49,7 +50,8 @@ class OwnerDispatcher {
         scrub_(scrub),
         segment_forwarder_(segment_forwarder),
         catalog_forwarder_(catalog_forwarder),
-        relay_(relay) {}
+        relay_(relay),
+        ledgers_(ledgers) {}
 
   // `caller` is the name in the caller's certificate. It must be the host of the request's owner.
   Task<pb::Reply> answer(std::string caller, pb::Request request);
@@ -74,6 +76,7 @@ class OwnerDispatcher {
   SegmentForwarder& segment_forwarder_;
   CatalogForwarder& catalog_forwarder_;
   HostRelay& relay_;
+  LedgerStore& ledgers_;
 };
 
 class PeerDispatcher {

@@ -43,6 +43,7 @@ struct Manager {
         fences(journal, state),
         grants(journal, state, store),
         catalogs(loop, machine.signer, journal, state, fences, grants),
+        ledgers(journal, state, store, catalogs),
         retired_hosts(journal, state, store, fences, grants, catalogs),
         peers(machine, options.id, options.repair_after, [this] { return grants.room(); }),
         membership(machine, journal, state, peers, options.id, options.advertise),
@@ -75,7 +76,8 @@ struct Manager {
         host_relay(store, membership, peers, witnesses, replicas, segment_forwarder,
                    catalog_forwarder),
         owner_dispatcher(journal, state, store, fences, grants, membership, host_counters, catch_up,
-                         replicas, scrub, segment_forwarder, catalog_forwarder, host_relay),
+                         replicas, scrub, segment_forwarder, catalog_forwarder, host_relay,
+                         ledgers),
         peer_dispatcher(state, store, fences, membership, peers, pairings, witnesses, host_counters,
                         rollback_check, catch_up, scrub, reporter, segment_forwarder,
                         catalog_forwarder, borrowing),
@@ -156,6 +158,7 @@ struct Manager {
   Fences fences;
   Grants grants;
   Catalogs catalogs;
+  LedgerStore ledgers;
   RetiredHosts retired_hosts;
 
   Peers peers;
@@ -229,6 +232,7 @@ struct PoolNode::Parts {
 
   Task<Result<>> claim_number();
   Task<> check_disk();
+  void draw_ids(bool has_rebooted, bool lost_data);
   Task<> join_pool();
   Task<> succession_loop();
 };
@@ -274,10 +278,21 @@ Task<> PoolNode::Parts::check_disk() {
     manager->rollback_check.note_reboot(disk, verdict.incarnation);
   }
   if (is_new) manager->host_counters.note_new_incarnation();
+  draw_ids(is_new, verdict.lost_data);
   journal.set_incarnation(verdict.incarnation);
   co_await journal.durable();
   co_await disk_check.confirm();
   manager->rollback_check.announce_incarnation();
+}
+
+// They join the commit that takes the incarnation, so no rollback marker confirms a disk without
+// them.
+void PoolNode::Parts::draw_ids(bool has_rebooted, bool lost_data) {
+  pb::Witness ids = state.witness();
+  ids.set_node(std::to_underlying(options.id));
+  if (has_rebooted || ids.boot() == 0) ids.set_boot(machine.loop.random() | 1);
+  if (lost_data || ids.disk() == 0) ids.set_disk(machine.loop.random() | 1);
+  journal.append(pool_change::witness(ids));
 }
 
 // If the process that the peers have heard is this one's successor, the registry knows of it, and
@@ -369,8 +384,8 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request) {
   }
   // Many of these in one commit would outgrow the log, however little of them is kept. They wait
   // before any check, as if they had arrived later.
-  const bool is_large =
-      request.has_put_catalog() || request.has_hand_over_catalog() || request.has_put_manifest();
+  const bool is_large = request.has_put_catalog() || request.has_hand_over_catalog() ||
+                        request.has_put_manifest() || request.has_record_ledger();
   while (is_large && parts_->has_started && parts_->journal.next_commit_is_full())
     co_await parts_->journal.durable();
   // So does a put that would take others' room.

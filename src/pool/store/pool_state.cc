@@ -48,7 +48,19 @@ const std::pair<const Key, Value>* step(const std::map<Key, Value>& map,
   return &*next;
 }
 
+template <class Message>
+const Message& or_empty(const std::map<OwnerId, Message>& messages, OwnerId owner) {
+  const auto found = messages.find(owner);
+  return found == messages.end() ? Message::default_instance() : found->second;
+}
+
 }  // namespace
+
+const pb::PoolChange::Progress& PoolState::legacy_progress_of(OwnerId owner) const {
+  return or_empty(progress_, owner);
+}
+
+const pb::SealedHead& PoolState::head_of(OwnerId owner) const { return or_empty(heads_, owner); }
 
 CommitCounter PoolState::progress_of(OwnerId owner) const {
   const auto found = progress_.find(owner);
@@ -61,13 +73,11 @@ const pb::CatalogFloor& PoolState::floor_of(OwnerId owner) const {
 }
 
 const pb::HostSignature& PoolState::fence_proof_of(OwnerId owner) const {
-  const auto found = fence_proofs_.find(owner);
-  return found == fence_proofs_.end() ? pb::HostSignature::default_instance() : found->second;
+  return or_empty(fence_proofs_, owner);
 }
 
 const pb::SealedManifest& PoolState::manifest_of(OwnerId owner) const {
-  const auto found = manifests_.find(owner);
-  return found == manifests_.end() ? pb::SealedManifest::default_instance() : found->second;
+  return or_empty(manifests_, owner);
 }
 
 bool PoolState::is_unconfirmed() const {
@@ -131,6 +141,11 @@ void PoolState::apply(ByteView encoded) {
       return set_fence(change.fence());
     case pb::PoolChange::kProgress:
       return raise_progress(change.progress());
+    case pb::PoolChange::kWitness:
+      witness_ = change.witness();
+      return;
+    case pb::PoolChange::kHead:
+      return set_head(OwnerId{change.head().owner()}, change.head().head());
     case pb::PoolChange::kManifest:
       return set_manifest(OwnerId{change.manifest().owner()}, change.manifest().manifest());
     case pb::PoolChange::kPeerCounter:
@@ -238,6 +253,13 @@ void PoolState::raise_progress(const pb::PoolChange::Progress& change) {
   held = std::move(raised);
 }
 
+void PoolState::set_head(OwnerId owner, const pb::SealedHead& head) {
+  if (is_retired(owner) || decode(head.number()) <= decode(head_of(owner).number())) return;
+  heads_[owner] = head;
+  if (const auto replaced = progress_.extract(owner))
+    proof_bytes_ -= replaced.mapped().ByteSizeLong();
+}
+
 void PoolState::set_manifest(OwnerId owner, const pb::SealedManifest& manifest) {
   const pb::SealedManifest& held = manifest_of(owner);
   if (is_retired(owner) || decode(manifest.number()) <= decode(held.number())) return;
@@ -265,6 +287,7 @@ void PoolState::retire_host(uint32_t host) {
   progress_.erase(owner);
   manifest_bytes_ -= manifest_of(owner).ByteSizeLong();
   manifests_.erase(owner);
+  heads_.erase(owner);
   for (auto it = signature_samples_.lower_bound({owner, 0});
        it != signature_samples_.end() && it->first.first == owner;
        it = signature_samples_.erase(it))
@@ -282,6 +305,7 @@ std::optional<Bytes> PoolState::next_checkpoint_piece() {
     return pool_change::recovery_phase(recovery_phase_);
   if (!std::exchange(checkpointed_.complete, true))
     return pool_change::complete_since(complete_since_);
+  if (!std::exchange(checkpointed_.witness, true)) return pool_change::witness(witness_);
   if (!std::exchange(checkpointed_.pairings, true)) return pool_change::pairings(pairings_);
   if (!std::exchange(checkpointed_.counter_sync, true))
     return pool_change::counter_sync(counter_sync_);
@@ -310,6 +334,8 @@ std::optional<Bytes> PoolState::next_checkpoint_piece() {
   if (const auto* next = step(progress_, checkpointed_.progress)) {
     return pool_change::progress(next->second);
   }
+  if (const auto* next = step(heads_, checkpointed_.head))
+    return pool_change::head(next->first, next->second);
   if (const auto* next = step(manifests_, checkpointed_.manifest))
     return pool_change::manifest(next->first, next->second);
   if (const auto* next = step(reservations_, checkpointed_.reservation)) {
@@ -348,14 +374,15 @@ uint64_t PoolState::checkpoint_bytes_for(uint64_t segments, uint64_t blocks) {
 }
 
 uint64_t PoolState::checkpoint_bytes() const {
-  const uint64_t entries = 2 + reservations_.size() + fences_.size() + retired_hosts_.size() +
-                           2 * orders_.size() + progress_.size() + 2 * peer_counters_.size() +
-                           reboot_gaps_.gaps_size() + counter_sync_.heard_directly_size() +
-                           silent_peers_.size() + manifests_.size() + peer_incarnations_.size() +
-                           signature_samples_.size();
+  const uint64_t entries =
+      3 + heads_.size() + reservations_.size() + fences_.size() + retired_hosts_.size() +
+      2 * orders_.size() + progress_.size() + 2 * peer_counters_.size() + reboot_gaps_.gaps_size() +
+      counter_sync_.heard_directly_size() + silent_peers_.size() + manifests_.size() +
+      peer_incarnations_.size() + signature_samples_.size();
   return entries * kBytesPerEntry + checkpoint_bytes_for(segments_.size(), blocks_) +
          refill_bytes_ + manifest_bytes_ + proof_bytes_ + catalogs_.checkpoint_bytes() +
-         drafts_.checkpoint_bytes() + members_.size() * kBytesPerMember;
+         drafts_.checkpoint_bytes() + members_.size() * kBytesPerMember +
+         heads_.size() * kMaxSealedHeadBytes;
 }
 
 }  // namespace tierswap

@@ -20,6 +20,8 @@ struct Reservation {
   bool operator==(const Reservation&) const = default;
 };
 
+inline constexpr size_t kMaxSealedHeadBytes = 256;
+
 class PoolState : public Journaled {
  public:
   using Segments = std::map<SegmentKey, StoredSegment>;
@@ -30,6 +32,7 @@ class PoolState : public Journaled {
   explicit PoolState(uint32_t catalog_part_segments = kSegmentsPerCatalogPart)
       : catalogs_(catalog_part_segments), drafts_(catalog_part_segments) {}
 
+  const pb::Witness& witness() const { return witness_; }
   const Segments& segments() const { return segments_; }
   const std::set<SegmentKey>& segments_that_had_holes() const { return had_holes_; }
   const std::map<OwnerId, HeldCatalog>& catalogs() const { return catalogs_.all(); }
@@ -79,7 +82,10 @@ class PoolState : public Journaled {
   bool is_retired(OwnerId owner) const { return retired_hosts_.contains(host_of(owner)); }
   const pb::HostSignature& fence_proof_of(OwnerId owner) const;  // Empty if there is none.
   CommitCounter progress_of(OwnerId owner) const;
+  const pb::PoolChange::Progress& legacy_progress_of(
+      OwnerId owner) const;                                    // As release 0.1.0 left it.
   const pb::CatalogFloor& floor_of(OwnerId owner) const;       // Empty if there is none.
+  const pb::SealedHead& head_of(OwnerId owner) const;          // Empty if there is none.
   const pb::SealedManifest& manifest_of(OwnerId owner) const;  // Empty if there is none.
   bool proves_dead(SegmentKey key) const { return catalog_of(key.owner).proves_dead(key.name); }
 
@@ -101,10 +107,12 @@ class PoolState : public Journaled {
   void drop_segment(SegmentKey key);
   void set_fence(const pb::PoolChange::Fence& fence);
   void raise_progress(const pb::PoolChange::Progress& change);
+  void set_head(OwnerId owner, const pb::SealedHead& head);
   void set_manifest(OwnerId owner, const pb::SealedManifest& manifest);
   void set_signature_sample(const pb::PoolChange::SignatureSample& sample);
   void retire_host(uint32_t host);
 
+  pb::Witness witness_;
   Segments segments_;
   std::set<SegmentKey> had_holes_;
   CatalogTable catalogs_;
@@ -113,6 +121,7 @@ class PoolState : public Journaled {
   std::map<OwnerId, Epoch> fences_;
   std::map<OwnerId, pb::HostSignature> fence_proofs_;
   std::map<OwnerId, pb::PoolChange::Progress> progress_;
+  std::map<OwnerId, pb::SealedHead> heads_;
   std::map<OwnerId, pb::SealedManifest> manifests_;
   std::map<PoolNodeId, pb::PeerCounter> peer_counters_;
   PeerIncarnations peer_incarnations_;
@@ -139,6 +148,7 @@ class PoolState : public Journaled {
   struct Checkpointed {
     bool recovery_phase = false;
     bool complete = false;
+    bool witness = false;
     bool pairings = false;
     bool counter_sync = false;
     bool reboot_gaps = false;
@@ -150,6 +160,7 @@ class PoolState : public Journaled {
     std::optional<uint32_t> retired_host;
     std::optional<OwnerId> fence;
     std::optional<OwnerId> progress;
+    std::optional<OwnerId> head;
     std::optional<OwnerId> manifest;
     std::optional<OwnerId> reservation;
     std::optional<SignatureSamples::key_type> signature_sample;

@@ -56,6 +56,13 @@ enum class MachineId : uint64_t { unknown = 0 };
 // One run of a machine's kernel. Clones can share a MachineId, but never this, and none recurs.
 enum class BootId : uint64_t { unknown = 0 };
 
+// The machine that a host runs on.
+struct HostMachine {
+  MachineId id = MachineId::unknown;
+  bool takes_over = false;  // An operator wants it to serve in place of another machine.
+  BootId boot = BootId::unknown;
+};
+
 // Names a run of a host that etcd or the pool has not confirmed yet. Such runs in a row form a
 // branch, and share the upper half of their ids. See host/recovery/branch.h.
 enum class RunId : uint64_t { confirmed = 0 };

@@ -33,6 +33,10 @@ Bytes manifest_tag(ByteView host_secret, ByteView bytes) {
   return Bytes(view_of(derive(host_secret, "tierswap manifest " + Bytes(bytes))));
 }
 
+Bytes ledger_tag(ByteView host_secret, ByteView bytes) {
+  return Bytes(view_of(derive(host_secret, "tierswap ledger " + Bytes(bytes))));
+}
+
 SlotKey slot_key_of(ByteView host_secret) { return derive(host_secret, "tierswap slot key"); }
 
 RecordCipher::RecordCipher(ByteView host_secret, VmId vm)

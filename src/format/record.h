@@ -31,6 +31,7 @@ inline constexpr uint32_t kMaxRecordBytes = record_bytes(kPageSize);
 Bytes secret_check_value(ByteView host_secret);
 // Authenticates the bytes of a manifest; see format/manifest.h.
 Bytes manifest_tag(ByteView host_secret, ByteView bytes);
+Bytes ledger_tag(ByteView host_secret, ByteView bytes);  // Likewise, for its head and its root.
 // Authenticates the slots of a host's segments; see format/segment.h.
 using SlotKey = std::array<unsigned char, 32>;
 SlotKey slot_key_of(ByteView host_secret);

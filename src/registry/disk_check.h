@@ -32,13 +32,6 @@ struct DiskVerdict {
   bool is_overtaken = false;
 };
 
-// The machine that a host runs on. A pool node has none, since it keeps what an old disk holds.
-struct HostMachine {
-  MachineId id = MachineId::unknown;
-  bool takes_over = false;  // An operator wants it to serve in place of another machine.
-  BootId boot = BootId::unknown;
-};
-
 class DiskCheck {
  public:
   DiskCheck(Machine machine, Journal& journal, std::string disk_name, HostMachine host = {});

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/io/coded_stream.h>
 
+#include "base/rare_path.h"
 #include "format/serial.h"
 #include "host/index/changes.h"
 #include "host/index/tuning.h"
@@ -26,6 +27,14 @@ VmState* Index::find(VmId id) {
 Index::ExtentUse Index::use_of(ExtentId extent) const {
   const uint32_t number = std::to_underlying(extent);
   return number < extents_.size() ? extents_[number] : ExtentUse{};
+}
+
+void Index::cancel(Departure& departure) {
+  departure.is_cancelled = true;
+  if (const auto copy = std::exchange(departure.listed, std::nullopt)) {
+    rare_path<"host: a departure is cancelled">();
+    segments_.mark_dead(*copy);
+  }
 }
 
 void Index::set_in_guest(VmState& vm, PageNo page, bool in_guest) {
@@ -112,9 +121,9 @@ void Index::apply(ByteView encoded) {
   }
   if (change.has_start_state()) start_state_ = change.start_state();
   if (!change.secret_check().empty()) secret_check_ = change.secret_check();
-  for (const uint64_t machine : change.machines()) machines_.insert(MachineId{machine});
   if (change.has_members()) members_ = change.members();
-  for (const auto& [node, incarnation] : change.incarnations()) incarnations_[node] = incarnation;
+  if (change.has_witness_sets()) witness_sets_ = change.witness_sets();
+  if (change.has_drops()) drops_.apply(change.drops());
   for (const auto& added : change.vms_added()) add_vm(added);
   for (const auto& added : change.segments_added()) {
     segments_.add(SegmentHandle{added.handle()},
@@ -211,9 +220,6 @@ void Index::set_page(VmState& vm, PageNo page, PageEntry entry) {
   const PageEntry old = vm.table.has_entry(page) ? vm.table.get(page) : PageEntry{};
   if (vm.table.is_busy(page) && entry.location.is_stored() && !old.location.is_stored()) {
     --vm.incoming_pages;
-  }
-  if (vm.table.is_busy(page) && old.location.in_pool() && !entry.location.in_pool()) {
-    if (--vm.leaving_pages == 0) on_pages_left_pool();
   }
   if (replayed_writes_ && entry.location.is_local() && entry != old) {
     replayed_writes_->push_back(
@@ -348,9 +354,9 @@ pb::HostChange Index::checkpoint_start() {
   pb::HostChange change;
   *change.mutable_start_state() = start_state_;
   change.set_secret_check(secret_check_);
-  for (const MachineId machine : machines_) change.add_machines(std::to_underlying(machine));
   *change.mutable_members() = members_;
-  change.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
+  *change.mutable_witness_sets() = witness_sets_;
+  *change.mutable_drops() = drops_.checkpoint();
   // Removals take turns, so these include the one that may be unfinished.
   for (const VmId id : removed_vms_) change.add_vms_being_removed(std::to_underlying(id));
   for (const auto& [id, vm] : vms_) {
@@ -411,9 +417,9 @@ uint64_t Index::vm_checkpoint_bytes(uint32_t pages, uint64_t entries, PageLocati
 // to this figure.
 uint64_t Index::checkpoint_bytes() const {
   if (!checkpoint_bytes_) {
-    checkpoint_bytes_ =
-        kBytesPerIndex + members_.ByteSizeLong() + machines_.size() * sizeof(MachineId) +
-        segments_.count() * kCheckpointBytesPerSegment + fallbacks_.size() * kBytesPerFallback;
+    checkpoint_bytes_ = kBytesPerIndex + members_.ByteSizeLong() + drops_.checkpoint_bytes() +
+                        segments_.count() * kCheckpointBytesPerSegment +
+                        fallbacks_.size() * kBytesPerFallback;
     for (const auto& [id, vm] : vms_) {
       const uint64_t entries = loader_ ? loader_->entries(id) : vm.used_pages();
       *checkpoint_bytes_ += vm_checkpoint_bytes(vm.table.pages(), entries, vm.table.untouched());

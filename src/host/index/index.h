@@ -6,6 +6,7 @@
 #pragma once
 
 #include "format/host.pb.h"
+#include "host/index/drop_list.h"
 #include "host/index/segment_table.h"
 #include "host/index/table_loader.h"
 #include "host/index/vm_state.h"
@@ -33,13 +34,12 @@ class Index final : public Journaled {
         segments_(loop, slot_key_) {}
 
   const pb::HostChange::StartState& start_state() const { return start_state_; }
-  // The pool's members and their incarnations, as last seen, for a start without etcd.
+  // The pool's members , as last seen, for a start without etcd.
   const pb::HostChange::Members& members() const { return members_; }
-  const std::map<uint32_t, uint32_t>& incarnations() const { return incarnations_; }
+  const pb::HostChange::WitnessSets& witness_sets() const { return witness_sets_; }
+  DropList& drops() { return drops_; }
   const Bytes& secret_check() const { return secret_check_; }  // Empty on a new disk.
   const SlotKey& slot_key() const { return slot_key_; }
-  // Those that are known to have run this host. They outlast a recovery.
-  const std::set<MachineId>& machines() const { return machines_; }
   // The VMs whose removal began last, oldest first.
   const std::vector<VmId>& removed_vms() const { return removed_vms_; }
   Vms& vms() { return vms_; }
@@ -54,6 +54,9 @@ class Index final : public Journaled {
   std::vector<PageLocation> fallbacks_in(ExtentId extent) const;
   bool has_fallback_in(SegmentHandle segment) const;
 
+  // No later catalog lists its copy.
+  void cancel(Departure& departure);
+
   // Marks a page as resident in its memory guest, or as no longer so. This is not journalled.
   void set_in_guest(VmState& vm, PageNo page, bool in_guest);
 
@@ -66,7 +69,6 @@ class Index final : public Journaled {
   // Called while a change is applied.
   std::function<void(ExtentId)> on_extent_emptied = [](ExtentId) {};
   std::function<void(Version)> on_version_gone = [](Version) {};
-  std::function<void()> on_pages_left_pool = [] {};  // All those of one VM that were leaving.
   // Optional, for the simulator: a page has moved from local NVM to this slot of a segment.
   std::function<void(VmId, PageNo, Serial, uint32_t)> on_demoted;
 
@@ -126,13 +128,13 @@ class Index final : public Journaled {
   Bytes host_secret_;
   const SlotKey slot_key_ = slot_key_of(host_secret_);
   Bytes secret_check_;
-  std::set<MachineId> machines_;
   std::vector<VmId> removed_vms_;
   Policy& policy_;
 
   pb::HostChange::StartState start_state_;
   pb::HostChange::Members members_;
-  std::map<uint32_t, uint32_t> incarnations_;
+  pb::HostChange::WitnessSets witness_sets_;
+  DropList drops_;
   Vms vms_;
   SegmentTable segments_;
   Fallbacks fallbacks_;

@@ -38,7 +38,7 @@ void IndexWriter::set_entry(VmState& vm, PageNo page, PageEntry entry) {
   // Undoing a move would give up the new record, though the former may go bad meanwhile.
   if (entry.location.is_local() && entry.version == vm.table.get(page).version)
     journal_.seal_at_once();
-  begin_change(vm, page, entry.location);
+  begin_change(vm, page, entry);
   add_placed(batches_[vm.id()], vm.id(), page, entry);
   if (++batched_updates_ == tuning::kMaxBatchedPageUpdates) append_batches();
   journal_.append_later([this] { append_batches(); });
@@ -73,6 +73,11 @@ void IndexWriter::append_batches() {
   for (const auto& [vm, change] : batches_) journal_.append(change.SerializeAsString());
   batches_.clear();
   batched_updates_ = 0;
+  if (auto drops = index_.drops().take_change()) {
+    pb::HostChange change;
+    *change.mutable_drops() = std::move(*drops);
+    journal_.append(change.SerializeAsString());
+  }
   if (guests_.empty()) return;
   pb::HostChange change;
   for (const auto& [vm, guest] : std::exchange(guests_, {})) add_guest(change, vm, guest);
@@ -88,7 +93,7 @@ void IndexWriter::clear(VmState& vm, PageRange pages) {
   bool all_zero = true;
   for (PageNo page = pages.first; page < pages.end(); ++page) {
     all_zero &= vm.table.get(page).location.is_zero();
-    if (vm.table.has_entry(page)) begin_change(vm, page, PageLocation::zero());
+    if (vm.table.has_entry(page)) begin_change(vm, page, {});
   }
   if (all_zero) return;
   if (is_changed_by_a_free(vm)) note_change();
@@ -99,22 +104,14 @@ void IndexWriter::clear(VmState& vm, PageRange pages) {
   append(change);
 }
 
-void IndexWriter::begin_change(VmState& vm, PageNo page, PageLocation to) {
+void IndexWriter::begin_change(VmState& vm, PageNo page, PageEntry to) {
   ensure(!vm.table.is_busy(page), "a page has one change under way at most");
   vm.table.set_busy(page, true);
   const auto [version, from] = vm.table.get(page);
-  if (to.is_stored() && !from.is_stored()) ++vm.incoming_pages;
-  // The change may be durable before it is applied, and no catalog may list the page by then.
-  if (from.in_pool() && !to.in_pool()) {
-    index_.segments().mark_dead({version, from});
-    ++vm.leaving_pages;
-  }
-  // The removal of a VM frees its pages first, and waits for a catalog afterwards.
-  Departure* departure = vm.departure_of(page);
-  if (departure && departure->listed && !to.is_stored()) {
-    index_.segments().mark_dead(*departure->listed);
-    departure->listed.reset();
-  }
+  if (to.location.is_stored() && !from.is_stored()) ++vm.incoming_pages;
+  if (!from.is_stored() || is_harmless_move({version, from}, to)) return;
+  if (would_drop(vm, page, from)) index_.drops().add({vm.id(), page}, version);
+  if (Departure* departure = vm.departure_of(page)) index_.cancel(*departure);
 }
 
 }  // namespace tierswap

@@ -5,13 +5,20 @@
 // until it is durable and applied, and its page is busy for that long.
 //
 // Before it changes a page, the caller must have checked that the page is not busy, and must not
-// have waited since. If the change takes the page out of the pool, or gives a departing page other
-// contents, the catalog must no longer list it.
+// have waited since. If the change gives up a pool copy, the writer adds the drop (drop_list.h),
+// and the caller must have checked that there is room for it.
 #pragma once
 
 #include "host/index/index.h"
 
 namespace tierswap {
+
+// Whether a write or a free of the page would make a drop. No recovery gives a removed VM a page,
+// and a guest that checks its versions refuses a dead one.
+inline bool would_drop(const VmState& vm, PageNo page, PageLocation from) {
+  return !vm.guest_checks_versions && !vm.is_being_removed &&
+         (from.in_pool() || vm.departing.contains(page));
+}
 
 class IndexWriter {
  public:
@@ -24,6 +31,9 @@ class IndexWriter {
 
   // What the counts of swap-outs in this incarnation are above, and all earlier ones are below.
   uint64_t swap_out_base() const { return uint64_t{journal_.counter().incarnation} << 40; }
+
+  // See DropList. It joins the next change.
+  void settle_drops(uint64_t count, Serial floor) { index_.drops().settle(count, floor); }
 
   // See Index.
   void set_in_guest(VmState& vm, PageNo page, bool in_guest) {
@@ -43,6 +53,7 @@ class IndexWriter {
   void note_change();
 
   // See Journal.
+  CommitCounter counter() const { return journal_.counter(); }
   Future<> durable() { return journal_.durable(); }
   bool next_commit_is_full() const { return journal_.next_commit_is_full(); }
   bool reserve_is_short() const { return journal_.reserve_is_short(); }
@@ -51,7 +62,7 @@ class IndexWriter {
   void note_read() { journal_.note_read(); }
 
  private:
-  void begin_change(VmState& vm, PageNo page, PageLocation to);
+  void begin_change(VmState& vm, PageNo page, PageEntry to);
   void append_batches();
 
   Journal& journal_;

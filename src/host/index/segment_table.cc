@@ -102,37 +102,13 @@ void SegmentTable::mark_current(PageEntry entry) {
   segment.current_sum += summer_.term(entry);
 }
 
-// A swap disk's overwrite has had its catalog before it gets here. Another would say nothing new.
 void SegmentTable::mark_dead(PageEntry entry) {
   const PageLocation location = entry.location;
   Segment& segment = at(location.segment());
-  const auto withheld = segment.withheld.find(location.slot());
-  const bool is_omitted = withheld != segment.withheld.end() && withheld->second.was_omitted;
-  if (test_bit(segment.current, location.slot())) {
-    segment.current_sum -= summer_.term(entry);
-    if (!is_omitted) change_lazily(segment);
-  }
+  if (!test_bit(segment.current, location.slot())) return;
+  segment.current_sum -= summer_.term(entry);
   set_bit(segment.current, location.slot(), false);
-}
-
-void SegmentTable::withhold(PageEntry entry, bool omits_at_once) {
-  const PageLocation location = entry.location;
-  ++withholdings_;
-  Segment::Withheld& withheld = change(location.segment()).withheld[location.slot()];
-  ++withheld.changes;
-  withheld.term = summer_.term(entry);
-  withheld.was_omitted |= omits_at_once;
-}
-
-bool SegmentTable::stop_withholding(Serial name, uint32_t slot) {
-  --withholdings_;
-  Segment* segment = find(name);
-  if (!segment) return false;
-  Segment::Withheld& withheld = segment->withheld.at(slot);
-  const bool was_omitted = withheld.was_omitted;
-  if (--withheld.changes == 0) segment->withheld.erase(slot);
-  if (test_bit(segment->current, slot)) change(by_name_.at(name));
-  return was_omitted;
+  change_lazily(segment);
 }
 
 std::set<Serial> SegmentTable::take_changes() {

@@ -13,12 +13,6 @@
 namespace tierswap {
 
 struct Segment {
-  struct Withheld {
-    uint32_t changes = 0;      // How many are waiting to change the slot's page.
-    bool was_omitted = false;  // A catalog has been made without the slot.
-    uint64_t term = 0;         // The slot's part of `current_sum`, while it is current.
-  };
-
   Serial name;
   uint32_t bytes = 0;
   uint32_t slots = 0;
@@ -27,11 +21,10 @@ struct Segment {
   // The rest is not journalled, and is rebuilt after a restart.
   uint32_t live_bytes = 0;
   uint32_t cached_bytes = 0;  // The part of those that is swap-cache copies.
-  // A bitmap of the slots that pages point to and are not about to leave, or are departing for.
+  // A bitmap of the slots that pages point to, or are departing for.
   Bytes current;
-  uint64_t current_sum = 0;               // Of the terms of those slots.
-  std::map<uint32_t, Withheld> withheld;  // Slots that a waiting change wants out of the catalog.
-  std::vector<PoolNodeId> holders;        // A hint: repairs move copies unseen.
+  uint64_t current_sum = 0;         // Of the terms of those slots.
+  std::vector<PoolNodeId> holders;  // A hint: repairs move copies unseen.
   Time demoted_at = Time::min();
   Time seen_at = Time::min();  // When its upload began, or the last read that found a page in it.
   bool was_called_damaged = false;  // By a node that holds it, since this run began.
@@ -91,14 +84,8 @@ class SegmentTable {
   void add_live_bytes(PageLocation location);
   void remove_live_bytes(PageLocation location);
   void mark_current(PageEntry entry);
-  // Takes the slot out of all later catalogs, once a change that takes its page out of the pool has
-  // been appended to the journal. That is not urgent: whoever needs such a catalog asks for one.
+  // Takes the slot out of all later catalogs. That is not urgent: whoever needs one asks for it.
   void mark_dead(PageEntry entry);
-  // Takes the slot out of the catalog for as long as a change to its page waits.
-  void withhold(PageEntry entry, bool omits_at_once = false);
-  // The segment may have been erased meanwhile. Returns whether a catalog has left the slot out.
-  bool stop_withholding(Serial name, uint32_t slot);
-  bool withholds_any() const { return withholdings_ > 0; }
 
   // The names of segments that were added, changed or erased since the last call.
   std::set<Serial> take_changes();
@@ -116,7 +103,6 @@ class SegmentTable {
   boost::unordered_map<SegmentHandle, Segment> segments_;
   std::map<Serial, SegmentHandle> by_name_;
   uint32_t last_handle_ = 0;
-  uint64_t withholdings_ = 0;
   uint64_t bytes_ = 0;
   uint64_t live_bytes_ = 0;
   uint64_t cached_bytes_ = 0;

@@ -22,4 +22,7 @@ constexpr uint64_t kLoaderJobBytes = 128 << 10;
 // has spare.
 constexpr size_t kRememberedRemovals = 64;
 
+// The root in etcd lists the drops that are not settled, and two roots must fit one swap.
+constexpr size_t kMaxOpenDrops = 768;
+
 }  // namespace tierswap::tuning

@@ -20,12 +20,10 @@ struct PageRef {
 };
 
 // A local page of which a catalog may list a pool copy; see host/mover/departures.h. Only its
-// existence is journalled. The numbers are those of this run's catalogs.
+// existence is journalled.
 struct Departure {
   std::optional<PageEntry> listed;  // The copy, while new catalogs list it.
   bool is_cancelled = false;
-  uint64_t listed_from = 0;
-  uint64_t unlisted_from = 1;  // For all that is known, an earlier run has listed it.
 };
 
 struct VmState {
@@ -83,7 +81,6 @@ struct VmState {
   uint64_t pool_pages = 0;
   uint64_t cached_pages = 0;    // Of those two, the swap-cache copies.
   uint64_t incoming_pages = 0;  // Not stored yet, but about to be by a pending change.
-  uint64_t leaving_pages = 0;   // In the pool, but about to leave it by a pending change.
   uint64_t dram_pages = 0;
 };
 

@@ -33,14 +33,15 @@ bool lists_every_current_slot(const Summary& summary, const Segment& segment) {
 }  // namespace
 
 Compactor::Compactor(Loop& loop, Index& index, const PoolRoom& pool_room, PoolReader& reader,
-                     CatalogPublisher& catalog, PageWriter& writer, BatchUploader& uploader,
-                     Refiller& refiller, Demoter& demoter, SourceChooser::Limits limits,
-                     MoverStats& stats)
+                     Ledger& ledger, const Reclaimer& reclaimer, PageWriter& writer,
+                     BatchUploader& uploader, Refiller& refiller, Demoter& demoter,
+                     SourceChooser::Limits limits, MoverStats& stats)
     : loop_(loop),
       index_(index),
       pool_room_(pool_room),
       reader_(reader),
-      catalog_(catalog),
+      ledger_(ledger),
+      reclaimer_(reclaimer),
       writer_(writer),
       uploader_(uploader),
       refiller_(refiller),
@@ -63,7 +64,7 @@ Task<> Compactor::compaction_loop() {
     const uint32_t refusals_before = consecutive_refusals_;
     // A stand-in spares the segments that it empties, so a compaction would only cost it room.
     const bool is_due =
-        catalog_.is_reachable() && !writer_.is_stand_in() && !catalog_.is_sparing() &&
+        ledger_.can_publish() && !writer_.is_stand_in() && !reclaimer_.is_sparing() &&
         (chooser_.is_needed() || (chooser_.is_useful() && !writer_.is_overloaded()));
     // A page that is taken back has its only copy on this disk. Until the first change, an operator
     // may still replace this disk with another copy of it.
@@ -160,17 +161,14 @@ Task<> Compactor::empty_half_refilled_copy(Serial name, Serial latest) {
   const auto segment = snapshot_of(name);
   if (!segment) co_return;
   const auto is_half_refilled = [&](const Summary& it) {
-    return it.generation < latest && std::ranges::none_of(
-                                         it.damaged_slots,
-                                         [&](uint32_t slot) {
-                                           return test_bit(segment->current, slot) ||
-                                                  segment->withheld.contains(slot);
-                                         });
+    return it.generation < latest &&
+           std::ranges::none_of(
+               it.damaged_slots, [&](uint32_t slot) { return test_bit(segment->current, slot); });
   };
   const auto summary =
       co_await read_summary(reader_, segment->handle, *segment, {},
                             loop_.now() + tuning::kCompactorRequestTimeout, is_half_refilled);
-  if (!summary || !segment->withheld.empty()) co_return;
+  if (!summary) co_return;
 
   // Damage may have made zeros of a slot too. A refill that was cut short also leaves no record.
   const auto all = co_await find_owners(*segment, IfOneIsLost::others_move);
@@ -197,7 +195,7 @@ Task<> Compactor::empty_half_refilled_copy(Serial name, Serial latest) {
 // moved.
 Task<bool> Compactor::rescue(Serial name, IfOneIsLost if_lost) {
   const auto segment = snapshot_of(name);
-  if (!segment || segment->is_being_refilled || !catalog_.is_reachable()) co_return false;
+  if (!segment || segment->is_being_refilled || !ledger_.can_publish()) co_return false;
   if (if_lost == IfOneIsLost::none_moves && index_.has_fallback_in(segment->handle))
     co_return false;
   const auto summary = co_await find_owners(*segment, if_lost);
@@ -261,7 +259,7 @@ Task<bool> Compactor::upload(MoveBatch& batch, bool frees_space) {
 }
 
 Task<bool> Compactor::publish() {
-  return catalog_.publish(loop_.now() + tuning::kCompactorRequestTimeout);
+  return ledger_.publish(loop_.now() + tuning::kCompactorRequestTimeout);
 }
 
 Task<Result<>> Compactor::collect(Serial name, MoveBatch& batch) {

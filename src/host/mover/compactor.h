@@ -9,6 +9,7 @@
 // It also writes anew the segments whose damage the pool nodes cannot mend.
 #pragma once
 
+#include "host/ledger/reclaimer.h"
 #include "host/mover/demoter.h"
 #include "host/mover/source_chooser.h"
 #include "host/store/page_writer.h"
@@ -17,8 +18,8 @@ namespace tierswap {
 
 class Compactor {
  public:
-  Compactor(Loop& loop, Index& index, const PoolRoom& pool_room, PoolReader& reader,
-            CatalogPublisher& catalog, PageWriter& writer, BatchUploader& uploader,
+  Compactor(Loop& loop, Index& index, const PoolRoom& pool_room, PoolReader& reader, Ledger& ledger,
+            const Reclaimer& reclaimer, PageWriter& writer, BatchUploader& uploader,
             Refiller& refiller, Demoter& demoter, SourceChooser::Limits limits, MoverStats& stats);
 
  private:
@@ -60,7 +61,8 @@ class Compactor {
   Index& index_;
   const PoolRoom& pool_room_;
   PoolReader& reader_;
-  CatalogPublisher& catalog_;
+  Ledger& ledger_;
+  const Reclaimer& reclaimer_;
   PageWriter& writer_;
   BatchUploader& uploader_;
   Refiller& refiller_;

@@ -9,14 +9,14 @@
 namespace tierswap {
 
 InventoryReconciler::InventoryReconciler(Loop& loop, PoolLinks& links, const PoolRoom& room,
-                                         Uploader& uploader, CatalogPublisher& catalog,
-                                         SegmentTable& segments)
+                                         Uploader& uploader, SegmentTable& segments,
+                                         std::function<Serial()> dead_below)
     : loop_(loop),
       links_(links),
       room_(room),
       uploader_(uploader),
-      catalog_(catalog),
-      segments_(segments) {
+      segments_(segments),
+      dead_below_(std::move(dead_below)) {
   scope_.spawn(reconcile_loop());
 }
 
@@ -38,7 +38,7 @@ Task<> InventoryReconciler::reconcile_loop() {
 Task<> InventoryReconciler::reconcile(Link link) {
   Round& round = rounds_[link->id()];
   round = {.connection = link->writes.connections(), .began = loop_.now(), .under_way = true};
-  const bool finds_garbage = catalog_.has_published();
+  const bool finds_garbage = dead_below_() != Serial{};
   bool is_answered = true;
   pb::Request request;
   for (pb::ListSegments& list = *request.mutable_list_segments();;) {
@@ -68,14 +68,10 @@ void InventoryReconciler::compare(PoolNodeId node, Serial after, const pb::Segme
     segments_.set_holder(segments_.at(at->second), node, held.contains(at->first));
   }
 
-  // Until this epoch has published a catalog, a recovery could still need segments that the table
-  // lacks.
-  if (!catalog_.has_published()) return;
+  const Serial dead_below = std::min(horizon, dead_below_());
   std::vector<Serial> garbage;
   std::ranges::copy_if(held, std::back_inserter(garbage),
-                       [&](Serial name) { return name < horizon && !segments_.find(name); });
-  const auto is_spared = [this](Serial name) { return name >= catalog_.inherited_horizon; };
-  if (!catalog_.may_delete()) std::erase_if(garbage, is_spared);
+                       [&](Serial name) { return name < dead_below && !segments_.find(name); });
   if (!garbage.empty()) rare_path<"host: reconciliation finds garbage">();
   uploader_.drop(garbage);
 }

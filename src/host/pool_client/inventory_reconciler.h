@@ -4,14 +4,15 @@
 // shard's loop.
 #pragma once
 
-#include "host/pool_client/catalog_publisher.h"
+#include "host/pool_client/uploader.h"
 
 namespace tierswap {
 
 class InventoryReconciler {
  public:
+  // A segment that is named below `dead_below()`, and that the table lacks, is garbage.
   InventoryReconciler(Loop& loop, PoolLinks& links, const PoolRoom& room, Uploader& uploader,
-                      CatalogPublisher& catalog, SegmentTable& segments);
+                      SegmentTable& segments, std::function<Serial()> dead_below);
 
  private:
   struct Round {
@@ -29,8 +30,8 @@ class InventoryReconciler {
   PoolLinks& links_;
   const PoolRoom& room_;
   Uploader& uploader_;
-  CatalogPublisher& catalog_;
   SegmentTable& segments_;
+  std::function<Serial()> dead_below_;
   std::map<PoolNodeId, Round> rounds_;
   Scope scope_;
 };

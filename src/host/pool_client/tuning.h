@@ -18,7 +18,7 @@ constexpr Duration kMemberRefreshIntervalWhenFull = 1s;
 constexpr Duration kMemberRefreshIntervalAtStart = 300ms;
 constexpr Duration kPoolStartupTime = 3s;
 
-// ---- Uploads and catalogs ----
+// ---- Uploads ----
 
 // A durable write to two nodes is tried on others once it is later than usual. The lower bound
 // keeps ordinary jitter from doubling the traffic. The upper bound is also the timeout of a single
@@ -39,46 +39,8 @@ constexpr Duration kPartnerPingInterval = 100ms;
 // A host carries puts between two nodes once they have failed to reach each other for this long.
 // Nodes that have just started find each other sooner.
 constexpr Duration kCarryPutsAfter = 1s;
-// Overwrites of pool pages wait for the catalog, so a failed one is tried again almost at once.
-constexpr RetryPolicy kCatalogRetry{.delay = 20ms};
-// A catalog for which no third record can be made fails only after this long. Each attempt costs
-// two pool nodes a commit, and an outage of etcd may last for hours.
-constexpr Duration kFloorRetryDelay = 200ms;
-// After every so many failures in a row, a catalog's nodes are drawn from all. The other attempts
-// avoid the last pair, which gets past one dead node sooner.
-constexpr uint64_t kCatalogFailuresPerRandomPair = 3;
-// A catalog's timeout allows for sending it this slowly, since a difference can be megabytes long.
-constexpr uint64_t kMinCatalogBytesPerSecond = 16 * kMiB;
-// A host remembers this many parts' worth of changes. A node that has missed more gets every
-// segment.
-constexpr size_t kCatalogHistoryParts = 16;
-// For this long after one catalog was stored, the next may omit slots without a trial catalog
-// first. A longer time saves round trips, but puts more writes in doubt when the pool fails
-// (journal/132).
-constexpr Duration kCatalogTrustTime = 20ms;
-// A catalog that would only report dead slots follows the last one after this long. Room does not
-// depend on it, since a refill, a compaction or an emptied segment gets its catalog at once.
-constexpr Duration kLazyCatalogInterval = 5s;
-// How soon after its first change a recovered host begins to delete segments again.
-constexpr Duration kFirstChangePollInterval = 200ms;
 // A lost request to drop segments costs little: the next reconciliation finds them.
 constexpr Duration kDropTimeout = 5s;
-
-// ---- The refusal log ----
-
-// If the pool can be reached, the next catalog makes an entry needless within this time.
-constexpr Duration kRefusalWriteDelay = 50ms;
-// Overtaken entries only take up room in etcd, so there is no hurry to erase them.
-constexpr Duration kRefusalEraseInterval = 5s;
-
-// ---- The manifest ----
-
-// A removal waits this long for a slow pool to store the manifest, which is half of what an
-// operator's command allows. It waits less while no majority of the nodes responds.
-constexpr Duration kManifestTimeout = 15s;
-constexpr Duration kManifestUnreachableTimeout = 3s;
-// How soon a node that did not take the manifest is sent it again.
-constexpr Duration kManifestResendInterval = 500ms;
 
 // ---- Reads ----
 
@@ -123,28 +85,12 @@ constexpr uint64_t kNegligiblePoolBlocks = 16;
 constexpr Duration kPoolFullAfterRefusal = 200ms;
 constexpr Duration kPoolTightAfterRefusal = 5s;
 
-// ---- Reconciliation and progress ----
+// ---- Reconciliation ----
 
 // Each reconciliation lists all of a shard's segments on a node, so it is rare unless one has
 // failed or the pool is full.
 constexpr Duration kReconcileInterval = 10s;
 constexpr Duration kReconcileRetryDelay = 1s;
-// With the time that the write takes, the recorded commit counter is then at most a second old.
-constexpr Duration kProgressRecordInterval = 750ms;
-// A node that answers pings gets this long, since its disk may be very slow.
-constexpr Duration kProgressRecordTimeout = 30s;
-// A node that takes longer than this counts as out of reach, so that etcd can stand in for it.
-constexpr Duration kProgressLateAfter = 1s;
-// A change is committed without asking first if a counter was recorded at most this long before it
-// arrived. A longer time saves round trips, but leaves more writes unanswered when a host is cut
-// off.
-constexpr Duration kProgressTrustTime = 20ms;
-// How soon a wait for a majority notices that etcd has answered, or that the members have changed.
-constexpr Duration kProgressCheckInterval = 200ms;
-// While so many labels are unchecked, a counter for the pool takes the last one again. That leaves
-// a node room for as many that come through etcd.
-constexpr int kMaxFreshLabels = 8;
-
 // A node refuses to parse a message with over 400,000 names.
 constexpr int kMaxNamesPerDrop = 65'536;
 

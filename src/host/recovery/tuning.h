@@ -19,12 +19,10 @@ constexpr int kGuestMarkAttempts = 4;
 // So many take some 100 KiB of a commit.
 constexpr int kRecoveredSegmentsPerCommit = 4096;
 
-// So many starts in a row may each have taken an incarnation, and ended before they recorded it.
-// A host that has had more stops once, when it meets the fence of the last.
-constexpr uint32_t kMaxUnrecordedStarts = 100;
-
-// A branch remembers so many runs that changed something, at some 25 bytes each. It takes the
-// changes up to the end of an earlier one for its own.
-constexpr int kMaxRunsInBranch = 32;
+// How long a restart waits for etcd and the pool to object, once the rollback marker has confirmed
+// that the disk is current. It adds to a restart while they are unreachable.
+constexpr Duration kObjectionTime = 300ms;
+// How soon a waiting start notices that this time is up, or an operator's order.
+constexpr Duration kStartPollInterval = 50ms;
 
 }  // namespace tierswap::tuning

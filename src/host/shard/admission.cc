@@ -11,6 +11,7 @@
 #include "format/serial.h"
 #include "host/index/changes.h"
 #include "host/index/tuning.h"
+#include "host/ledger/tuning.h"
 #include "host/shard/tuning.h"
 #include "host/store/capacity.h"
 
@@ -49,8 +50,6 @@ void note_missed_swap_outs(const VmState& vm, uint64_t swap_out_base, pb::Manife
 
 pb::Manifest make_manifest(Index& index, Serial last_admission, uint64_t swap_out_base) {
   pb::Manifest manifest;
-  for (const MachineId machine : index.machines())
-    manifest.add_machines(std::to_underlying(machine));
   *manifest.mutable_last_admission() = encode(last_admission);
   for (const auto& [id, vm] : index.vms()) {
     if (vm.is_being_removed) continue;
@@ -67,9 +66,8 @@ pb::Manifest make_manifest(Index& index, Serial last_admission, uint64_t swap_ou
 }
 
 Admission::Admission(Machine machine, const ShardOptions& options, uint32_t incarnation,
-                     Index& index, IndexWriter& index_writer, CreditManager& credit,
-                     CatalogPublisher& catalog, ManifestPublisher& manifest,
-                     ProgressRecorder& progress, Callbacks callbacks)
+                     Index& index, IndexWriter& index_writer, CreditManager& credit, Ledger& ledger,
+                     Callbacks callbacks)
     : loop_(machine.loop),
       nvm_bytes_(machine.nvm.size()),
       registry_(machine.etcd),
@@ -78,9 +76,7 @@ Admission::Admission(Machine machine, const ShardOptions& options, uint32_t inca
       index_(index),
       index_writer_(index_writer),
       credit_(credit),
-      catalog_(catalog),
-      manifest_(manifest),
-      progress_(progress),
+      ledger_(ledger),
       callbacks_(std::move(callbacks)),
       idle_(machine.loop) {
   for (auto& [id, state] : index_.vms()) {
@@ -122,7 +118,7 @@ Task<Result<>> Admission::add_now(pb::VmSpec spec) {
   if (const auto valid = validate(spec); !valid) co_return valid;
   spec.set_id(loop_.random());
   spec.set_owner(std::to_underlying(options_.owner));
-  *spec.mutable_admission() = encode(Serial{manifest_.epoch(), ++admissions_});
+  *spec.mutable_admission() = encode(Serial{ledger_.epoch(), ++admissions_});
 
   if (const auto reserved = co_await reserve(spec); !reserved) co_return reserved;
   Result<> named = co_await registry_.add_vm(spec);
@@ -135,7 +131,7 @@ Task<Result<>> Admission::add_now(pb::VmSpec spec) {
   add_vm(change, spec, PageLocation::zero());
   index_writer_.append(change);
   co_await index_writer_.durable();
-  co_await progress_.record(kNever);
+  co_await ledger_.record(kNever);
   open(*index_.find(VmId{spec.id()}));
   co_await record_in_manifest();
   co_return {};
@@ -158,7 +154,7 @@ Task<Result<>> Admission::remove_now(std::string name, bool is_abandoned) {
   last_removal_ = publish_manifest();
   std::ignore = co_await discard(VmId{spec.id()});
   if (const auto recorded = co_await record_removals(); !recorded) co_return recorded;
-  if (!co_await manifest_.await_stored(last_removal_)) {
+  if (!co_await ledger_.await_manifest(last_removal_)) {
     std::ignore = co_await mark_removed(spec);
     co_return fail(Code::unreachable,
                    fmt::format("VM {} is removed, but {}; repeat the command", name, kNotInPool));
@@ -174,7 +170,7 @@ Task<Result<>> Admission::remove_now(std::string name, bool is_abandoned) {
 
 // A run does not know whether the pool has heard of the removals of the run before it.
 Task<Result<>> Admission::confirm_removals() {
-  if (co_await manifest_.await_stored(last_removal_)) {
+  if (co_await ledger_.await_manifest(last_removal_)) {
     const Result<> recorded = co_await record_removals();
     co_return recorded ? co_await record_in_registry() : recorded;
   }
@@ -184,12 +180,12 @@ Task<Result<>> Admission::confirm_removals() {
 }
 
 uint64_t Admission::publish_manifest() {
-  return manifest_.publish(
-      make_manifest(index_, {manifest_.epoch(), admissions_}, index_writer_.swap_out_base()));
+  return ledger_.publish(
+      make_manifest(index_, {ledger_.epoch(), admissions_}, index_writer_.swap_out_base()));
 }
 
 // While the pool is out of reach etcd has the only other record, and the pool gets it afterwards.
-Task<> Admission::record_in_manifest() { co_await manifest_.await_stored(publish_manifest()); }
+Task<> Admission::record_in_manifest() { co_await ledger_.await_manifest(publish_manifest()); }
 
 // The record stays, so that a repeated command still comes here. A recovery passes over it.
 Task<Result<>> Admission::mark_removed(pb::VmSpec spec) {
@@ -206,14 +202,14 @@ Task<Result<>> Admission::give_up_name(pb::VmSpec spec) {
 // the pool nodes that have recorded the removal lose their disks too.
 Task<Result<>> Admission::record_in_registry() {
   for (Retry retry(loop_, tuning::kRemovalRegistryRetry);; co_await retry.wait()) {
-    if (co_await progress_.record_in_registry()) co_return {};
+    if (co_await ledger_.record_in_registry()) co_return {};
     if (retry.is_exhausted()) co_return fail(Code::unreachable, "etcd does not answer");
   }
 }
 
 // Until then an old disk could bring a removed VM back.
 Task<Result<>> Admission::record_removals() {
-  if (co_await progress_.record(loop_.now() + tuning::kRemovalRecordTimeout)) co_return {};
+  if (co_await ledger_.record(loop_.now() + tuning::kRemovalRecordTimeout)) co_return {};
   co_return fail(Code::unreachable,
                  "the VM may have been removed, but neither etcd nor a majority of the pool has "
                  "heard so; repeat the command");
@@ -264,7 +260,7 @@ Task<Result<>> Admission::set_quota_now(std::string name, uint64_t quota_bytes) 
   pb::VmSpec spec = found->second->spec();
   VmState& vm = *index_.find(VmId{spec.id()});
   spec.set_quota_bytes(quota_bytes);
-  *spec.mutable_quota_change() = encode(Serial{manifest_.epoch(), ++admissions_});
+  *spec.mutable_quota_change() = encode(Serial{ledger_.epoch(), ++admissions_});
 
   Result<> result = fits(vm, quota_bytes, vm.cached_pages);
   if (result) result = co_await reserve(spec);
@@ -282,7 +278,7 @@ Task<Result<>> Admission::set_quota_now(std::string name, uint64_t quota_bytes) 
     *change.add_quotas_changed() = spec;
     index_writer_.append(change);
     co_await index_writer_.durable();
-    co_await progress_.record(kNever);
+    co_await ledger_.record(kNever);
     co_await record_in_manifest();
   }
   release_unneeded_backing();
@@ -293,8 +289,9 @@ Task<Result<>> Admission::set_quota_now(std::string name, uint64_t quota_bytes) 
 // reported yet, and would raise the quota to hold them.
 Task<Result<>> Admission::fits_after_recovery(const VmState& vm, uint64_t quota_bytes) {
   const Time deadline = loop_.now() + tuning::kManifestUnreachableTimeout;
-  while (fits(vm, quota_bytes) && catalog_.listed_pages(vm.id()) * kPageSize > quota_bytes) {
-    if (co_await catalog_.publish({loop_.now(), deadline}, CatalogNeed::pair)) continue;
+  while (fits(vm, quota_bytes) &&
+         ledger_.catalogs().listed_pages(vm.id()) * kPageSize > quota_bytes) {
+    if (co_await ledger_.publish_on_two(deadline)) continue;
     co_return fail(Code::no_space,
                    fmt::format("the pool may still hold more than {} of VM {}, and cannot be "
                                "reached; try again when it is back",
@@ -424,7 +421,7 @@ Task<> Admission::tombstone_sweep_loop() {
       return index_.find(vm) != nullptr || std::ranges::count(index_.removed_vms(), vm) > 0;
     });
     if (removed.empty()) continue;
-    if (!manifest_.is_without_pool() && !co_await catalog_.publish(kNever)) continue;
+    if (!ledger_.is_without_pool() && !co_await ledger_.publish(kNever)) continue;
     if (!co_await one_at_a_time(record_sweep())) continue;
     for (const VmId vm : removed | std::views::take(surplus))
       std::ignore = co_await registry_.erase_tombstone(options_.owner, vm);
@@ -435,14 +432,14 @@ Task<> Admission::tombstone_sweep_loop() {
 Task<Result<>> Admission::record_sweep() {
   if (const auto recorded = co_await record_in_registry(); !recorded) co_return recorded;
   pb::SweepRecord sweep;
-  *sweep.mutable_last_admission() = encode(Serial{manifest_.epoch(), admissions_});
+  *sweep.mutable_last_admission() = encode(Serial{ledger_.epoch(), admissions_});
   for (const auto& [id, vm] : index_.vms()) sweep.add_vms(std::to_underlying(id));
   co_return co_await registry_.put_sweep(options_.owner, std::move(sweep));
 }
 
 // A registry that was restored from before a VM was added has neither its record nor its tombstone.
 Task<Result<>> Admission::restore_tombstones() {
-  if (index_.removed_vms().empty() || !manifest_.is_stored(last_removal_)) co_return {};
+  if (index_.removed_vms().empty() || !ledger_.has_manifest(last_removal_)) co_return {};
   const auto present = co_await registry_.tombstones(options_.owner);
   if (!present) co_return fail(present);
   std::vector<VmId> missing = index_.removed_vms();
@@ -470,7 +467,7 @@ Task<Result<>> Admission::sync_registry() {
     if (vm && vm->spec.SerializeAsString() == spec.SerializeAsString()) in_sync.insert(spec.id());
     if (vm) continue;
     if (const auto recorded = co_await record_removals(); !recorded) co_return recorded;
-    if (!manifest_.is_stored(last_removal_)) {
+    if (!ledger_.has_manifest(last_removal_)) {
       registry_may_differ_ = true;
       if (spec.is_removed()) continue;
       if (const auto marked = co_await mark_removed(spec); !marked) co_return marked;

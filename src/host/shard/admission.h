@@ -8,7 +8,7 @@
 // No operation succeeds before its commit is recorded, or an old disk could undo it unnoticed.
 #pragma once
 
-#include "host/pool_client/manifest_publisher.h"
+#include "host/ledger/ledger.h"
 #include "host/shard/shard_options.h"
 #include "host/shard/vm.h"
 
@@ -29,8 +29,7 @@ class Admission {
 
   // Opens the VMs that are in the index.
   Admission(Machine machine, const ShardOptions& options, uint32_t incarnation, Index& index,
-            IndexWriter& index_writer, CreditManager& credit, CatalogPublisher& catalog,
-            ManifestPublisher& manifest, ProgressRecorder& progress, Callbacks callbacks);
+            IndexWriter& index_writer, CreditManager& credit, Ledger& ledger, Callbacks callbacks);
   ~Admission();
 
   Task<Result<>> add(pb::VmSpec spec);
@@ -81,9 +80,7 @@ class Admission {
   Index& index_;
   IndexWriter& index_writer_;
   CreditManager& credit_;
-  CatalogPublisher& catalog_;
-  ManifestPublisher& manifest_;
-  ProgressRecorder& progress_;
+  Ledger& ledger_;
   Callbacks callbacks_;
   Vms vms_;
   uint64_t admissions_ = 0;    // And changes of quotas, in this epoch, those that failed included.

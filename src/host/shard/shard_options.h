@@ -6,9 +6,9 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "format/catalog_update.h"
+#include "host/ledger/root.h"
 #include "host/placement/policy.h"
 #include "host/swap/memory_budget.h"
-#include "registry/disk_check.h"
 
 namespace tierswap {
 

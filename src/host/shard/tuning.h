@@ -8,17 +8,6 @@ namespace tierswap::tuning {
 
 // ---- Starting ----
 
-// How long a restart waits for etcd and the pool to object, once the rollback marker has confirmed
-// that the disk is current. It adds to a restart while they are unreachable.
-constexpr Duration kDiskEvidenceTimeout = 300ms;
-// How long a recovery that could begin waits for a majority of the pool to say how far the lost
-// disk had got, and to show its manifests.
-constexpr Duration kLostDiskEvidenceTimeout = 5s;
-// How long a host that restarted without the pool withholds its catalog from two nodes that answer,
-// if no majority does. A question from the time of the outage may take 2 s to fail.
-constexpr Duration kPoolOpinionTimeout = 3s;
-// How soon a waiting start notices that timeout, or an operator's override.
-constexpr Duration kDiskEvidencePollInterval = 50ms;
 // Between attempts to read the secret's check value while etcd is down.
 constexpr RetryPolicy kSecretCheckRetry{.delay = 100ms};
 // The check value is written again this often, since etcd may be restored from an older backup.
@@ -91,10 +80,6 @@ constexpr uint32_t kFreeSlicesPerTurn = 32;
 // map holds up the shard's loop.
 constexpr uint64_t kPageMapStretches = 64;
 constexpr uint64_t kPageMapSamplesPerStretch = 128;
-
-// How long a host that has rebooted or recovered waits for its first counter to be recorded. The
-// pool has just answered, so this runs out only if it has failed since.
-constexpr Duration kStartRecordTimeout = 5s;
 
 // No daemon is restarted this often in one incarnation. Two random first boots are this close once
 // in 2,000 times, and a host then gives up a disk that it could have kept.

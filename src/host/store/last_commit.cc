@@ -56,7 +56,6 @@ Task<Result<std::set<ExtentId>>> keep_former_records(Machine machine, Index& ind
       index_writer.append(change);
     } else if (can_return) {
       spdlog::warn("the last commit moved a page to a bad record; it returns to its former place");
-      if (from.location.in_pool()) ++machine.rollback_marker.unlisted().of(page.vm);
       index_writer.set_entry(*vm, page.page, from);
     } else {
       // The cleaner may have rebuilt the record from DRAM, so the new one is the better hope.

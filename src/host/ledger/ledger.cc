@@ -1,0 +1,271 @@
+#include "host/ledger/ledger.h"
+
+#include "format/manifest.h"
+#include "host/lease/tuning.h"
+#include "host/ledger/tuning.h"
+
+namespace tierswap {
+
+Ledger::Ledger(Machine machine, LedgerOwner owner, PoolLinks& links, Index& index,
+               IndexWriter& index_writer, Lease& lease, CommitCounter disk_at_start,
+               uint32_t catalog_part_segments, OnSuperseded on_superseded)
+    : machine_(machine),
+      loop_(machine.loop),
+      owner_(std::move(owner)),
+      links_(links),
+      index_(index),
+      index_writer_(index_writer),
+      lease_(lease),
+      disk_at_start_(disk_at_start),
+      on_superseded_(std::move(on_superseded)),
+      catalogs_(loop_, machine.signer, index, links.epoch(), catalog_part_segments),
+      counted_drops_(index.drops().settled()),
+      reach_timer_(loop_),
+      catalog_timer_(loop_),
+      progress_(loop_),
+      root_wanted_(loop_),
+      witnesses_(loop_, links,
+                 {.wanted = wanted_,
+                  .manifest = sealed_manifest_,
+                  .head = [this]() -> const pb::SealedHead& {
+                    update_head();
+                    return sealed_head_;
+                  },
+                  .catalog_for =
+                      [this](CatalogCursor cursor) {
+                        catalogs_.update();
+                        return catalogs_.update_for(cursor);
+                      },
+                  .admits = std::bind_front(&Ledger::admits, this),
+                  .on_answer = [this] { count_receipts(); }},
+                 index.witness_sets()) {
+  catalog_timer_.count_as_progress([this] { return links_.has_slow_call(); });
+}
+
+Task<> Ledger::begin_recording(pb::Manifest manifest) {
+  co_await catalogs_.prepare();
+  publish(manifest);
+  want(&LedgerMarks::catalog, awaited_catalog_ = catalogs_.update());
+  scope_.spawn(link_loop());
+  scope_.spawn(head_loop());
+  scope_.spawn(catalog_loop());
+}
+
+Task<> Ledger::await_first_catalog() {
+  while (stored_catalog_ == 0) co_await progress_.wait();
+}
+
+Serial Ledger::floor() const {
+  return stored_catalog_ > 0 ? Serial{epoch(), stored_catalog_} : index_.drops().floor();
+}
+
+// Makes a head unless the last one is current, and returns its count.
+uint64_t Ledger::update_head() {
+  CommitCounter counter = index_writer_.counter();
+  const Serial catalog{epoch(), catalogs_.made()};
+  const pb::Serial& set = witnesses_.sets().current().number();
+  if (counter != decode(head_.counter()) || catalog != decode(head_.catalog()) ||
+      floor() != decode(head_.catalog_floor()) || decode(set) != decode(head_.witness_set())) {
+    counter.machine = owner_.machine.id;
+    *head_.mutable_number() = encode(Serial{epoch(), head_.number().count() + 1});
+    *head_.mutable_counter() = encode(counter);
+    head_.set_is_open_ended(!counter.is_unchanged() || index_.start_state().is_open_ended());
+    *head_.mutable_catalog_floor() = encode(floor());
+    *head_.mutable_witness_set() = set;
+    *head_.mutable_catalog() = encode(catalog);
+    head_.set_boot(std::to_underlying(owner_.machine.boot));
+    sealed_head_ = seal_head(owner_, head_);
+  }
+  return head_.number().count();
+}
+
+void Ledger::want(uint64_t LedgerMarks::* mark, uint64_t number) {
+  if (number <= wanted_.*mark) return;
+  wanted_.*mark = number;
+  witnesses_.send_what_is_wanted();
+}
+
+// A restart serves before it has heard everybody, so it looks at each head before it replaces that.
+bool Ledger::admits(PoolNodeId node, const pb::LedgerCopy& copy) {
+  const Result<pb::LedgerHead> head = open_copy(machine_.signer, owner_, node, copy);
+  const bool is_disk_old = head && is_from_lost_future(*head);
+  if (is_disk_old) on_superseded_(true);
+  return head && !is_disk_old;
+}
+
+bool Ledger::is_from_lost_future(const pb::LedgerHead& head) const {
+  const CommitCounter counter = decode(head.counter());
+  if (counter.incarnation != incarnation_of(epoch())) return false;
+  const Serial number = decode(head.number());
+  return number.epoch == epoch()
+             ? number > decode(head_.number()) || counter > index_writer_.counter()
+             : counter > disk_at_start_;
+}
+
+void Ledger::count_receipts() {
+  const LedgerMarks majority = witnesses_.marks_of(Quorum::majority);
+  witnessed_head_ = std::max(witnessed_head_, majority.head);
+  counted_head_ = std::max(counted_head_, majority.head);
+  manifest_ = std::max(manifest_, majority.manifest);
+  lease_.renew(majority.asked_at);
+
+  if (final_catalog_ < catalogs_.made()) {
+    if (const uint64_t stored = witnesses_.marks_of(Quorum::any_two).catalog;
+        stored > stored_catalog_) {
+      catalogs_.note_stored(stored_catalog_ = stored);
+    }
+    settle_drops(witnesses_.marks_of(Quorum::three).catalog);
+  }
+  review_root();
+  progress_.notify();
+}
+
+// No recovery can go by an earlier catalog than this one.
+void Ledger::settle_drops(uint64_t catalog) {
+  if (catalog > final_catalog_) catalog_timer_.note_progress();
+  final_catalog_ = std::max(final_catalog_, catalog);
+  const uint64_t drops = catalogs_.drops_omitted_by(final_catalog_);
+  counted_drops_ = std::max(counted_drops_, drops);
+  if (final_catalog_ > 0) index_writer_.settle_drops(drops, {epoch(), final_catalog_});
+}
+
+bool Ledger::seems_in_reach(Need need) const {
+  const bool has_catalog = need.drops > 0 || need.leaves_pool;
+  return index_.drops().has_room_for(need.drops) &&
+         (!need.leaves_pool || witnesses_.responds(Quorum::any_two)) &&
+         (witnesses_.responds(has_catalog ? Quorum::three : Quorum::majority) || !has_root_failed_);
+}
+
+bool Ledger::lacks_third_record() const {
+  return witnesses_.responds(Quorum::any_two) && !can_publish();
+}
+
+// A change may have waited long for something else. The pool is pinged meanwhile, but etcd is not,
+// so only a fresh answer of etcd counts.
+Task<bool> Ledger::await_reach(Deadline change, Need need) {
+  const Quorum quorum = need.drops > 0 ? Quorum::three : Quorum::majority;
+  NoProgressTimer& timer = need.drops > 0 ? catalog_timer_ : reach_timer_;
+  const Time since = change.began - tuning::kReachTrustTime;
+  const Time root_since = loop_.now() - tuning::kReachTrustTime;
+  const auto has_answered = [&](Quorum some) {
+    return witnesses_.responds(some) && witnesses_.marks_of(some).answered_at >= since;
+  };
+  while (!(has_answered(quorum) || root_answered_at_ >= root_since) ||
+         (need.leaves_pool && !has_answered(Quorum::any_two)) ||
+         !index_.drops().has_room_for(need.drops)) {
+    if (root_since > std::exchange(wanted_.answered_at, std::max(wanted_.answered_at, root_since)))
+      witnesses_.send_what_is_wanted();
+    if (need.drops > 0) three_wanted_since_ = std::max(three_wanted_since_, root_since);
+    review_root();
+    seems_in_reach({.drops = need.drops > 0, .leaves_pool = need.drops > 0}) ? timer.note_progress()
+                                                                             : timer.note_failure();
+    const Time end = timer.earliest_end(change);
+    if (loop_.now() >= end) co_return false;
+    co_await progress_.wait(std::min(end, loop_.now() + tuning::kRecordRetryDelay));
+  }
+  timer.note_progress();
+  co_return true;
+}
+
+Task<bool> Ledger::record(Time deadline, uint64_t drop) {
+  if (drop > counted_drops_) {
+    awaited_drops_ = std::max(awaited_drops_, drop);
+    want(&LedgerMarks::catalog, catalogs_.update());
+    settle_drops(final_catalog_);  // The copy may never have been listed.
+  }
+  const uint64_t head = awaited_head_ = update_head();
+  want(&LedgerMarks::head, head);
+  review_root();
+  while (counted_head_ < head || counted_drops_ < drop) {
+    if (loop_.now() >= deadline) co_return false;
+    co_await progress_.wait(deadline);
+  }
+  co_return true;
+}
+
+Task<bool> Ledger::record_in_pool(Time deadline) {
+  const uint64_t head = update_head();
+  want(&LedgerMarks::head, head);
+  while (witnessed_head_ < head && loop_.now() < deadline) co_await progress_.wait(deadline);
+  co_return witnessed_head_ >= head;
+}
+
+Task<bool> Ledger::publish(Time deadline) {
+  awaited_catalog_ = catalogs_.update();
+  review_root();
+  co_return co_await await_catalog(final_catalog_, deadline);
+}
+
+Task<bool> Ledger::publish_on_two(Time deadline) {
+  return await_catalog(stored_catalog_, deadline);
+}
+
+Task<bool> Ledger::await_catalog(const uint64_t& reached, Time deadline) {
+  const Deadline timeout{loop_.now(), deadline};
+  const uint64_t catalog = catalogs_.update();
+  want(&LedgerMarks::catalog, catalog);
+  while (reached < catalog) {
+    can_publish() ? catalog_timer_.note_progress() : catalog_timer_.note_failure();
+    const Time end = catalog_timer_.earliest_end(timeout);
+    if (loop_.now() >= end) co_return false;
+    co_await progress_.wait(std::min(end, loop_.now() + tuning::kRecordRetryDelay));
+  }
+  co_return true;
+}
+
+uint64_t Ledger::publish(const pb::Manifest& manifest) {
+  if (wanted_.manifest == 0 || manifest.SerializeAsString() != sealed_manifest_.manifest()) {
+    sealed_manifest_ =
+        seal_manifest(owner_.secret, owner_.id, {epoch(), wanted_.manifest + 1}, manifest);
+    sign(machine_.signer, sealed_manifest_);
+    want(&LedgerMarks::manifest, wanted_.manifest + 1);
+  }
+  return wanted_.manifest;
+}
+
+Task<bool> Ledger::await_manifest(uint64_t number) {
+  const Time limit = loop_.now() + tuning::kManifestTimeout;
+  for (Time reachable_at = loop_.now(); !has_manifest(number);) {
+    if (witnesses_.responds(Quorum::majority)) reachable_at = loop_.now();
+    const Time end = std::min(limit, reachable_at + tuning::kManifestUnreachableTimeout);
+    if (loop_.now() >= end) break;
+    co_await progress_.wait(std::min(end, loop_.now() + tuning::kRecordRetryDelay));
+  }
+  co_return has_manifest(number);
+}
+
+Task<> Ledger::link_loop() {
+  for (;;) {
+    witnesses_.review_links(/*everyone=*/roll_call_.has_value());
+    if (witnesses_.would_propose()) root_updates_wanted_ = root_updates_begun_ + 1;
+    review_root();
+    co_await links_.changed().wait_for(tuning::kRecordRetryDelay);
+  }
+}
+
+// An idle host asks the pool nothing for as long as etcd renews its lease.
+Task<> Ledger::head_loop() {
+  for (;; co_await loop_.sleep(tuning::kHeadInterval)) {
+    if (lease_.needs_renewal())
+      wanted_.asked_at = std::max(wanted_.asked_at, loop_.boot_time() - tuning::kLeaseRenewalAge);
+    want(&LedgerMarks::head, update_head());
+  }
+}
+
+// Drops take room in the root until a catalog settles them, so they do not wait for the timer.
+Task<> Ledger::catalog_loop() {
+  SegmentTable& segments = index_.segments();
+  for (const DropList& drops = index_.drops();;) {
+    const bool has_drops = drops.committed() > drops.settled();
+    if (has_drops || segments.has_urgent_changes() ||
+        loop_.now() >= catalogs_.made_at() + tuning::kLazyCatalogInterval) {
+      catalogs_.update();
+      if (has_drops) awaited_catalog_ = catalogs_.made();
+      settle_drops(final_catalog_);
+    }
+    want(&LedgerMarks::catalog, catalogs_.made());
+    co_await segments.changed().wait_for(tuning::kRecordRetryDelay);
+  }
+}
+
+}  // namespace tierswap

@@ -1,0 +1,219 @@
+// The part of the Ledger that writes its root in etcd: rules 3, 4 and 11 of lab/spec/ledger.md.
+#include "base/rare_path.h"
+#include "host/ledger/ledger.h"
+#include "host/ledger/tuning.h"
+#include "registry/era.h"
+#include "registry/tuning.h"
+
+namespace tierswap {
+
+void Ledger::begin_writing_root(std::optional<uint64_t> heard_era) {
+  heard_era_ = heard_era;
+  scope_.spawn(root_loop());
+  scope_.spawn(restore_loop());
+}
+
+Task<> Ledger::await_first_root() {
+  while (root_answered_at_ == Time::min()) co_await progress_.wait();
+}
+
+Task<bool> Ledger::record_in_registry() {
+  const uint64_t update = root_updates_wanted_ = root_updates_begun_ + 1;
+  root_wanted_.notify();
+  while (root_updates_ended_ < update) co_await progress_.wait();
+  co_return !has_root_failed_;
+}
+
+// Whether somebody waits for what the witnesses will not give in good time.
+bool Ledger::needs_root() {
+  const auto lacks_answer = [this](Quorum quorum, Time since) {
+    return root_answered_at_ < since &&
+           (witnesses_.marks_of(quorum).answered_at < since || !witnesses_.responds(quorum));
+  };
+  if (root_updates_wanted_ > root_updates_begun_) return true;
+  if (!witnesses_.holds_for(Quorum::majority, &WitnessLink::takes_heads) &&
+      (counted_head_ < awaited_head_ || lacks_answer(Quorum::majority, wanted_.answered_at)))
+    return true;
+  return !witnesses_.holds_for(Quorum::three, &WitnessLink::takes_catalogs) &&
+         (counted_drops_ < std::min(awaited_drops_, index_.drops().last_that_fits()) ||
+          (final_catalog_ < awaited_catalog_ && final_catalog_ < stored_catalog_) ||
+          lacks_answer(Quorum::three, three_wanted_since_));
+}
+
+void Ledger::review_root() {
+  if (needs_root()) root_wanted_.notify();
+}
+
+Task<> Ledger::root_loop() {
+  for (;;) {
+    ++root_updates_begun_;
+    Result<> updated = co_await update_root();
+    // Admission keeps the reservation in the same key.
+    if (failed_with(updated, Code::conflict)) updated = co_await update_root();
+    has_root_failed_ = !updated;
+    ++root_updates_ended_;
+    progress_.notify();
+    if (!updated) co_await loop_.sleep(loop_.jitter(tuning::kRecordRetryDelay));
+    if (!needs_root()) co_await root_wanted_.wait_for(tuning::kHeadInterval);
+  }
+}
+
+// A swap names the value that it replaces, so one whose answer was lost cannot apply after a later
+// one has. While the swaps succeed, none needs a read before it.
+Task<Result<>> Ledger::update_root() {
+  const BootTime asked_at = loop_.boot_time();
+  const bool has_news = root_ && update_head() > root_->root.head().number().count();
+  if (!has_news || roll_call_ || owes_roll_call(*root_)) {
+    Result<StoredRoot> read = co_await read_root(machine_, owner_);
+    if (!read) co_return fail(read);
+    root_ = std::move(*read);
+  }
+  StoredRoot stored = *root_;
+  // A backup may be of a history that was abandoned, so the next start must judge this disk.
+  if (has_successor(stored) || is_from_lost_future(stored.root.head())) {
+    root_.reset();
+    on_superseded_(!has_successor(stored) &&
+                   !is_restored_since(stored.record.roll_call(), stored.era));
+    co_return fail(Code::fenced);
+  }
+  if (owes_roll_call(stored) && !has_heard_pool(stored.era)) co_return fail(Code::unreachable);
+  roll_call_.reset();
+
+  if (witnesses_.propose({epoch(), update_head()})) co_await save_sets();
+  const pb::LedgerRoot root = make_root(stored.root);
+  const uint64_t drops = index_.drops().last_that_fits();
+  const uint64_t catalog = stored_catalog_;
+  const pb::Era era = stored.era;
+  pb::RollCall roll_call = stored.record.roll_call();
+  roll_call.set_era(era.id());
+  if (made_up_for_ == era.restore()) roll_call.set_restore(era.restore());
+
+  if (root.SerializeAsString() != stored.record.ledger_root() ||
+      roll_call.SerializeAsString() != stored.record.roll_call().SerializeAsString()) {
+    Result<StoredRoot> swapped =
+        co_await swap_root(machine_, owner_, std::move(stored), root, std::move(roll_call));
+    root_.reset();
+    if (!swapped) co_return fail(swapped);
+    root_ = std::move(*swapped);
+    if (root_->era.id() != era.id()) co_return fail(Code::unreachable);
+  }
+
+  heard_era_.reset();
+  if (witnesses_.sets().has_proposed()) {
+    witnesses_.adopt_proposal();
+    scope_.spawn(save_sets());
+  }
+  if (awaited_head_ > counted_head_) rare_path<"host: only etcd records a commit">();
+  if (drops > counted_drops_) rare_path<"host: only etcd records a drop">();
+  counted_head_ = std::max(counted_head_, root.head().number().count());
+  counted_drops_ = std::max(counted_drops_, drops);
+  settle_drops(catalog);
+  root_answered_at_ = loop_.now();
+  lease_.renew(asked_at);
+  count_receipts();
+  co_return {};
+}
+
+// If etcd has issued an epoch since a restore that this disk has not noted, then that went to
+// another disk, however low it is.
+bool Ledger::has_successor(const StoredRoot& stored) const {
+  const pb::LedgerRoot& root = stored.root;
+  const pb::HostChange::StartState& own = index_.start_state();
+  if (root.epoch() == own.first_epoch()) return false;
+  const bool is_since_restore = root.issued_in() != 0 && root.issued_in() == stored.era.restore() &&
+                                root.issued_in() != own.confirmed_after();
+  return incarnation_of(Epoch{root.epoch()}) >= incarnation_of(epoch()) || is_since_restore;
+}
+
+// An earlier set also shows that etcd has gone back, if nobody has announced that.
+bool Ledger::owes_roll_call(const StoredRoot& stored) const {
+  if (heard_era_ == stored.era.id()) return false;
+  return !is_of_era(stored.record.roll_call(), stored.era) ||
+         decode(stored.root.set().number()) < decode(witnesses_.sets().current().number());
+}
+
+// etcd may have forgotten a successor. That has fenced two nodes, and left this daemon no majority.
+bool Ledger::has_heard_pool(const pb::Era& era) {
+  if (!roll_call_ || roll_call_->era != era.id()) {
+    roll_call_ = {.era = era.id(), .began = loop_.boot_time()};
+    wanted_.asked_at = roll_call_->began;
+    witnesses_.send_what_is_wanted();
+    root_updates_wanted_ = root_updates_begun_ + 1;
+  }
+  RollCall& call = *roll_call_;
+  const std::vector<PoolNodeId> unheard = witnesses_.unheard_since(call.began);
+  call.needs_order = false;
+  if (call.has_order || witnesses_.marks_of(Quorum::majority).asked_at >= call.began) return true;
+  if (is_without_pool()) {
+    if (era.is_new_cluster() || index_.start_state().confirmed_after() == era.restore())
+      return true;
+    call.waits_for =
+        "an operator: it has no pool, and etcd may have forgotten that it was replaced";
+  } else if (links_.all().size() < 2 || !unheard.empty()) {
+    call.waits_for = unheard.empty() ? "the pool nodes to start" : node_names(unheard);
+    return false;
+  } else if (witnesses_.count_lost() < 2) {
+    return true;
+  } else {
+    call.waits_for =
+        "an operator: etcd and two of its witnesses may have forgotten that it was replaced";
+  }
+  call.needs_order = true;
+  return false;
+}
+
+void Ledger::take_order() {
+  if (!roll_call_) return;
+  roll_call_->has_order = true;
+  roll_call_->needs_order = false;
+  root_wanted_.notify();
+}
+
+std::string Ledger::roll_call_waits_for() const {
+  const bool is_restored = root_ && is_restored_since(root_->record.roll_call(), root_->era);
+  if (roll_call_ && (is_restored || awaits_order())) return roll_call_->waits_for;
+  return is_restored && restore_waits_for_.empty() ? "etcd" : restore_waits_for_;
+}
+
+pb::LedgerRoot Ledger::make_root(const pb::LedgerRoot& former) {
+  // An earlier run may have recorded a floor that it did not note on the disk.
+  index_writer_.settle_drops(0,
+                             std::min(decode(former.head().catalog_floor()), Serial{epoch(), 0}));
+  update_head();
+  pb::LedgerRoot root;
+  root.set_epoch(index_.start_state().first_epoch());
+  name_machine(root, former, owner_.machine);
+  root.set_issued_in(index_.start_state().confirmed_after());
+  *root.mutable_set() = witnesses_.latest();
+  *root.mutable_head() = head_;
+  for (const Version version : index_.drops().versions_that_fit())
+    root.add_dropped_versions(std::to_underlying(version));
+  return root;
+}
+
+Task<> Ledger::save_sets() {
+  pb::HostChange change;
+  *change.mutable_witness_sets() = witnesses_.sets();
+  index_writer_.append(change);
+  co_await index_writer_.durable();
+}
+
+// The root notes the restore last. Until then a start without a rollback marker needs an order.
+Task<> Ledger::restore_loop() {
+  for (;; co_await loop_.sleep(tuning::kRecordRetryDelay)) {
+    if (!root_ || has_root_failed_ || !on_restore || made_up_for_ == root_->era.restore() ||
+        !is_restored_since(root_->record.roll_call(), root_->era))
+      continue;
+    const uint64_t restore = root_->era.restore();
+    restore_waits_for_ = co_await on_restore(restore);
+    if (!restore_waits_for_.empty()) {
+      co_await loop_.sleep(tuning::kRollCallInterval);
+      continue;
+    }
+    rare_path<"host: a roll call after a restore">();
+    made_up_for_ = restore;
+    root_wanted_.notify();
+  }
+}
+
+}  // namespace tierswap

@@ -1,0 +1,46 @@
+// The tuning constants of a host's ledger.
+#pragma once
+
+#include "io/retry.h"
+
+namespace tierswap::tuning {
+
+// Four witnesses need etcd for nothing while one of them is down. More would only add load.
+constexpr size_t kWitnessesPerHost = 4;
+// The witnesses that must have a catalog without a page's pool copy, unless etcd stands in.
+constexpr size_t kWitnessesPerDrop = 3;
+// A witness that fails is replaced after this long, or at once if fewer than three are left. Its
+// successor needs the whole catalog, so the restart of a daemon should not cause that.
+constexpr Duration kReplaceWitnessAfter = 5s;
+
+// With the time that a write takes, the recorded head is then at most a second old.
+constexpr Duration kHeadInterval = 750ms;
+// A witness that answers pings gets this long, since its disk may be very slow.
+constexpr Duration kRecordTimeout = 30s;
+// One that takes longer than this counts as out of reach, so that etcd can stand in for it.
+constexpr Duration kRecordLateAfter = 500ms;
+// Between the attempts on a witness or an etcd that fails, and between looks for late ones.
+constexpr Duration kRecordRetryDelay = 100ms;
+// A change is committed without asking first if a quorum answered at most this long before it
+// arrived. A longer time saves round trips, but leaves more writes unanswered when a host is cut
+// off.
+constexpr Duration kReachTrustTime = 20ms;
+
+// A catalog that would only report dead slots follows the last one after this long. Room does not
+// depend on it, since a refill, a compaction or an emptied segment gets its catalog at once.
+constexpr Duration kLazyCatalogInterval = 5s;
+// A host remembers this many parts' worth of changes. A witness that has missed more gets every
+// segment.
+constexpr size_t kCatalogHistoryParts = 16;
+// A longer update takes the connection for bulk data, so that no head or fault waits behind it.
+constexpr size_t kMaxUrgentCatalogBytes = 16 * kKiB;
+
+// A removal waits this long for a slow pool to store the manifest, which is half of what an
+// operator's command allows. It waits less while no majority of the nodes responds.
+constexpr Duration kManifestTimeout = 15s;
+constexpr Duration kManifestUnreachableTimeout = 3s;
+
+// How soon after its first change a recovered host begins to delete segments again.
+constexpr Duration kFirstChangePollInterval = 200ms;
+
+}  // namespace tierswap::tuning

@@ -1,0 +1,263 @@
+#include "host/recovery/verdict.h"
+
+#include "format/serial.h"
+#include "host/ledger/tuning.h"
+#include "registry/era.h"
+
+namespace tierswap {
+namespace {
+
+using Action = Verdict::Action;
+
+// Every disk has a later change than this one.
+constexpr CommitCounter kUnknownChange{.incarnation = 1};
+
+// What the evidence comes to, apart from the disk's own counter.
+struct Findings {
+  pb::LedgerHead top;
+  Serial catalog;
+  Serial floor;
+  uint32_t last_incarnation = 0;
+  bool has_segments = false;
+  bool is_known_to_pool = false;
+  bool is_root_current = false;  // Its set is the last that there was.
+  std::vector<PoolNodeId> silent_members;
+  // Of the root's set.
+  std::vector<PoolNodeId> silent_witnesses;
+  size_t witnesses = 0;
+  size_t vouching = 0;
+  size_t lost = 0;
+
+  size_t majority() const { return witnesses / 2 + 1; }
+};
+
+void add_head(Findings& found, const pb::LedgerHead& head) {
+  const auto rank = [](const pb::LedgerHead& it) {
+    return std::pair(decode(it.counter()), decode(it.number()));
+  };
+  if (is_legacy(head) && is_legacy(found.top)) {
+    add_legacy_counter(found.top, decode(head.counter()));
+  } else if (rank(head) > rank(found.top)) {
+    found.top = head;
+  }
+  found.floor = std::max(found.floor, decode(head.catalog_floor()));
+  found.last_incarnation = std::max(found.last_incarnation, head.counter().incarnation());
+}
+
+void count_witnesses(Findings& found, const Evidence& evidence, const pb::WitnessSet& set) {
+  for (const pb::Witness& named : set.witnesses()) {
+    const PoolNodeId node{named.node()};
+    const auto member = evidence.members.find(node);
+    const std::optional answer = member == evidence.members.end() ? std::nullopt : member->second;
+    ++found.witnesses;
+    if (answer) {
+      found.vouching += answer->witness.boot() == named.boot();
+      found.lost += answer->witness.disk() != named.disk();
+    } else if (evidence.left.contains(node)) {
+      ++found.lost;
+    } else {
+      found.silent_witnesses.push_back(node);
+    }
+  }
+}
+
+Findings sum_up(const Evidence& evidence) {
+  Findings found;
+  const pb::LedgerRoot& root =
+      evidence.etcd ? evidence.etcd->root : pb::LedgerRoot::default_instance();
+  add_head(found, root.head());
+  Serial last_set = evidence.disk.witness_set;
+  for (const auto& [node, answer] : evidence.members) {
+    if (!answer) {
+      found.silent_members.push_back(node);
+      continue;
+    }
+    add_head(found, answer->head);
+    last_set = std::max(last_set, decode(answer->head.witness_set()));
+    found.catalog = std::max(found.catalog, answer->catalog);
+    found.last_incarnation = std::max(found.last_incarnation, incarnation_of(answer->fence));
+    found.has_segments |= answer->has_segments;
+    found.is_known_to_pool |= answer->has_manifest || answer->has_segments;
+  }
+  found.last_incarnation = std::max(found.last_incarnation, incarnation_of(Epoch{root.epoch()}));
+  found.is_root_current = evidence.etcd &&
+                          is_of_era(evidence.etcd->record.roll_call(), evidence.etcd->era) &&
+                          root.head().has_witness_set() && decode(root.set().number()) >= last_set;
+  count_witnesses(found, evidence, root.set());
+  return found;
+}
+
+// A start that was cut short is made again from its beginning. All but the first are from 0.1.0.
+bool is_unfinished(const pb::HostChange::StartState& state) {
+  return state.is_starting() || state.recovering() || state.is_overtaken() ||
+         state.has_unfenced_since() || state.follows_another_machine() ||
+         state.superseded_by() != 0;
+}
+
+// Nodes are numbered in the order of their adding, so new ones betray those that came before them.
+std::vector<PoolNodeId> unlisted_nodes(const Evidence& evidence) {
+  std::vector<PoolNodeId> unlisted;
+  const PoolNodeId last =
+      evidence.members.empty() ? PoolNodeId{} : evidence.members.rbegin()->first;
+  for (uint32_t id = 0; PoolNodeId{id} < last && id < kMaxPoolNodeNumbers; ++id) {
+    if (!evidence.members.contains(PoolNodeId{id}) && !evidence.left.contains(PoolNodeId{id}))
+      unlisted.push_back(PoolNodeId{id});
+  }
+  return unlisted;
+}
+
+// Nothing, once enough of the pool has answered. No command leaves a pool with fewer than two
+// members, so if only one is known, the rest have been forgotten.
+std::optional<std::vector<PoolNodeId>> awaited_nodes(const Evidence& evidence,
+                                                     const Findings& found, bool is_new_host,
+                                                     bool is_restored) {
+  const size_t members = evidence.members.size();
+  const size_t answered = members - found.silent_members.size();
+  if (found.is_root_current && !is_restored) {
+    const bool is_enough = found.vouching + found.majority() > found.witnesses && answered >= 2;
+    if (is_enough || found.silent_witnesses.empty()) return {};
+    return found.silent_witnesses;
+  }
+  if (evidence.has_pool && members < 2) return std::vector<PoolNodeId>();
+  if (!found.is_known_to_pool && evidence.disk.counter == CommitCounter{}) {
+    if (auto unlisted = unlisted_nodes(evidence); !unlisted.empty()) return unlisted;
+  }
+  if (answered == members || (is_new_host && !is_restored && 2 * answered > members)) return {};
+  return found.silent_members;
+}
+
+// A start that has taken an epoch may serve at any moment, so it counts as the host's last place.
+// No boot recurs, so one that came between two starts in this boot was a clone's.
+bool ran_elsewhere(const HostMachine& own, const pb::LedgerRoot& root, const pb::LedgerHead& top) {
+  const bool is_root_later = incarnation_of(Epoch{root.epoch()}) > top.counter().incarnation() ||
+                             top.counter().machine() == 0;
+  const MachineId last{is_root_later ? root.machine() : top.counter().machine()};
+  return (last != own.id && last != MachineId::unknown) ||
+         (own.boot != BootId::unknown && BootId{root.former_boot()} == own.boot);
+}
+
+// A clone cannot be told from the same machine in an earlier boot.
+bool may_hold_lease(const HostMachine& own, const pb::LedgerHead& head) {
+  const auto differs = [](uint64_t named, auto id) {
+    return named != 0 && named != std::to_underlying(id);
+  };
+  return differs(head.counter().machine(), own.id) || differs(head.boot(), own.boot);
+}
+
+Verdict::Doubt doubt_about_catalog(const Evidence& evidence, const Findings& found,
+                                   bool is_restored) {
+  using enum Verdict::Doubt;
+  if (evidence.disk.state.is_mixed()) return mixed;
+  if (found.catalog < found.floor ||
+      found.lost + !found.is_root_current >= tuning::kWitnessesPerDrop)
+    return lost;
+  if (is_restored) return restore;
+  return is_legacy(found.top) ? upgrade : none;
+}
+
+}  // namespace
+
+Verdict judge(const Evidence& evidence) {
+  const Evidence::Disk& disk = evidence.disk;
+  const Findings found = sum_up(evidence);
+  Verdict verdict{.last_incarnation = std::max({found.last_incarnation, disk.counter.incarnation,
+                                                disk.marker.value_or(disk.counter).incarnation}),
+                  .catalog_floor = found.floor};
+  const auto is_blocked_by = [&](Obstacle obstacle, bool holds) {
+    if (holds && !evidence.overruled.contains(obstacle)) verdict.obstacle = obstacle;
+    return verdict.obstacle != Obstacle::none;
+  };
+
+  // How far the host has got, and where that leaves this disk.
+  CommitCounter reached = decode(found.top.counter());
+  bool is_open_ended = found.top.is_open_ended() || !reached.is_unchanged();
+  if (disk.marker && *disk.marker > reached) {
+    reached = *disk.marker;
+    is_open_ended |= !reached.is_unchanged();
+  }
+  const bool is_blank = disk.counter == CommitCounter{};
+  const bool is_behind = disk.counter < reached;
+  const bool is_recovered = disk.state.is_stand_in() && disk.counter.is_unchanged();
+  const bool is_old =
+      disk.state.recovering() || (is_blank && found.is_known_to_pool) ||
+      (is_behind && (is_recovered || disk.counter.last_change() < reached.last_change()));
+  verdict.action = is_old ? Action::recover : is_behind ? Action::catch_up : Action::reboot;
+  verdict.last_change = is_old ? reached.last_change() : disk.counter.last_change();
+  verdict.is_open_ended = is_old ? is_open_ended : is_recovered && disk.state.is_open_ended();
+
+  const bool is_new_host = is_blank && !is_old;
+  const pb::Era& era = evidence.etcd ? evidence.etcd->era : pb::Era::default_instance();
+  // A disk that lacks a known change is old, whatever else a restore has taken.
+  const bool is_restored =
+      evidence.etcd && !(is_new_host && era.is_new_cluster()) &&
+      (is_restored_since(evidence.etcd->record.roll_call(), era) ||
+       (!is_blank && !is_old && disk.state.confirmed_after() != era.restore()));
+  const auto awaited = awaited_nodes(evidence, found, is_new_host, is_restored);
+
+  const bool marker_vouches = disk.is_own_marker && !is_behind && !is_unfinished(disk.state) &&
+                              found.last_incarnation <= disk.counter.incarnation;
+  if (marker_vouches) {
+    verdict.action = Action::resume;
+    is_blocked_by(Obstacle::objections, (!evidence.etcd || awaited) && !evidence.is_late);
+    return verdict;
+  }
+
+  const bool is_trusted =
+      !is_old && !is_blank && evidence.is_late &&
+      (evidence.overruled.contains(Obstacle::etcd) || evidence.overruled.contains(Obstacle::pool));
+  if (!is_trusted && (!evidence.etcd || awaited)) {
+    verdict.obstacle = evidence.etcd ? Obstacle::pool : Obstacle::etcd;
+    verdict.awaited = awaited.value_or(std::vector<PoolNodeId>());
+    return verdict;
+  }
+
+  const pb::LedgerRoot& root =
+      evidence.etcd ? evidence.etcd->root : pb::LedgerRoot::default_instance();
+  verdict.outlasts_lease =
+      may_hold_lease(evidence.machine, found.top) || may_hold_lease(evidence.machine, root.head());
+  if (is_blocked_by(Obstacle::other_machine, !evidence.machine.takes_over &&
+                                                 ran_elsewhere(evidence.machine, root, found.top)))
+    return verdict;
+  if (!evidence.etcd) {
+    verdict.action = Action::resume;
+    return verdict;
+  }
+
+  const bool has_pool = evidence.has_pool || found.is_known_to_pool;
+  const bool has_lost_majority = found.lost >= found.majority();
+  if (verdict.action != Action::reboot && has_pool) {
+    verdict.doubt = doubt_about_catalog(evidence, found, is_restored);
+    if (verdict.doubt != Verdict::Doubt::none && !found.silent_members.empty() && !is_trusted) {
+      verdict.obstacle = Obstacle::pool;
+      verdict.awaited = found.silent_members;
+      return verdict;
+    }
+  }
+  if (is_old) {
+    if (is_restored && !has_pool) verdict.doubt = Verdict::Doubt::restore;
+    if (has_lost_majority) {
+      verdict.last_change = kUnknownChange;
+      verdict.is_open_ended = false;
+    }
+    // Without a pool, nothing keeps a restored etcd from issuing an incarnation again. So a backup
+    // from before that can outrank the disk that has served since.
+    is_blocked_by(Obstacle::old_by_a_backup,
+                  is_restored && !has_pool && disk.has_vms && !disk.state.recovering());
+    return verdict;
+  }
+
+  const bool has_later_writes = disk.counter.last_change() > reached.last_change();
+  const bool is_catalog_unsure =
+      verdict.doubt != Verdict::Doubt::none || found.catalog > decode(found.top.catalog());
+  if (is_trusted || is_blocked_by(Obstacle::restore, is_restored && !is_blank) ||
+      evidence.overruled.contains(Obstacle::restore) ||
+      is_blocked_by(Obstacle::maybe_not_new,
+                    is_restored && !has_pool && evidence.members.size() < 2) ||
+      is_blocked_by(Obstacle::lost_witnesses, has_lost_majority))
+    return verdict;
+  is_blocked_by(Obstacle::other_last_writes, is_behind && ((has_later_writes && !is_open_ended) ||
+                                                           (disk.has_drops && is_catalog_unsure)));
+  return verdict;
+}
+
+}  // namespace tierswap

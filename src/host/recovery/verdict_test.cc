@@ -1,0 +1,238 @@
+#include "host/recovery/verdict.h"
+
+#include <gtest/gtest.h>
+
+#include "format/serial.h"
+
+namespace tierswap {
+namespace {
+
+using enum Verdict::Action;
+using Doubt = Verdict::Doubt;
+
+CommitCounter unchanged(uint32_t incarnation, uint64_t commits, CommitCounter since) {
+  CommitCounter counter{incarnation, commits};
+  counter.set_unchanged_since(since);
+  return counter;
+}
+
+// A host that has rebooted on its own disk, at commit 2.100. Nodes 0 to 3 of five are its
+// witnesses, and have that head. The root lags at 2.90.
+struct Scene : Evidence {
+  Scene() {
+    machine = {.id = MachineId{1}, .boot = BootId{1}};
+    disk = {.counter = {2, 100}, .has_vms = true};
+    pb::LedgerRoot& root = etcd.emplace().root;
+    root.set_epoch(std::to_underlying(make_epoch(2, 1)));
+    root.set_machine(1);
+    *root.mutable_head() = head({2, 90});
+    for (uint32_t node = 0; node < 5; ++node) {
+      Answer& answer = members[PoolNodeId{node}].emplace();
+      answer.witness.set_node(node);
+      answer.witness.set_boot(1);
+      answer.witness.set_disk(1);
+      if (node == 4) continue;
+      *root.mutable_set()->add_witnesses() = answer.witness;
+      answer.head = head({2, 100});
+      answer.catalog = decode(answer.head.catalog());
+      answer.has_manifest = true;
+    }
+  }
+
+  static pb::LedgerHead head(CommitCounter counter, bool is_open_ended = false) {
+    const Epoch epoch = make_epoch(counter.incarnation, 1);
+    pb::LedgerHead head;
+    counter.machine = MachineId{1};
+    *head.mutable_number() = encode(Serial{epoch, counter.commits});
+    *head.mutable_counter() = encode(counter);
+    *head.mutable_catalog() = *head.mutable_catalog_floor() = encode(Serial{epoch, 1});
+    head.mutable_witness_set();
+    head.set_is_open_ended(is_open_ended);
+    return head;
+  }
+
+  Scene& on(std::initializer_list<uint32_t> nodes, const std::function<void(Answer&)>& change) {
+    for (const uint32_t node : nodes) change(*members[PoolNodeId{node}]);
+    return *this;
+  }
+  Scene& with(const std::function<void(Scene&)>& change) { return change(*this), *this; }
+
+  Scene& silent(std::initializer_list<uint32_t> nodes) {
+    for (const uint32_t node : nodes) members[PoolNodeId{node}].reset();
+    return *this;
+  }
+  Scene& gone(std::initializer_list<uint32_t> nodes) {
+    for (const uint32_t node : nodes) left.insert(members.extract(PoolNodeId{node}).key());
+    return *this;
+  }
+  Scene& rebooted(std::initializer_list<uint32_t> nodes) {
+    return on(nodes, [](Answer& it) { it.witness.set_boot(2); });
+  }
+  Scene& emptied(std::initializer_list<uint32_t> nodes) {
+    return rebooted(nodes).on(nodes, [](Answer& it) {
+      it = {.witness = it.witness};
+      it.witness.set_disk(2);
+    });
+  }
+  Scene& recorded(const pb::LedgerHead& head) {
+    *etcd->root.mutable_head() = head;
+    etcd->root.set_epoch(head.number().epoch());
+    return on({0, 1, 2, 3}, [&](Answer& it) { it.catalog = decode((it.head = head).catalog()); });
+  }
+  Scene& disk_at(CommitCounter counter) { return disk.counter = counter, *this; }
+  Scene& marker_at(CommitCounter counter) {
+    return disk.marker = counter, disk.is_own_marker = true, *this;
+  }
+  Scene& without_etcd() { return etcd.reset(), *this; }
+  Scene& without_pool() { return has_pool = false, members.clear(), etcd->root.clear_set(), *this; }
+  Scene& late() { return is_late = true, *this; }
+  Scene& cold_start() { return etcd->era.set_id(7), *this; }
+  Scene& restored() { return etcd->era.set_restore(7), cold_start(); }
+  Scene& ordered(Obstacle obstacle) { return overruled.insert(obstacle), late(); }
+  Scene& from_release_0_1_0() {
+    etcd->root.clear_set();
+    etcd->root.mutable_head()->clear_witness_set();
+    return on({0, 1, 2, 3}, [](Answer& it) { it.head.clear_witness_set(); });
+  }
+};
+
+struct Row {
+  const char* what;
+  Evidence evidence;
+  Verdict::Action action;
+  Obstacle obstacle = Obstacle::none;
+  Doubt doubt = Doubt::none;
+};
+
+void check(std::initializer_list<Row> rows) {
+  for (const Row& row : rows) {
+    SCOPED_TRACE(row.what);
+    const Verdict verdict = judge(row.evidence);
+    EXPECT_EQ(verdict.action, row.action);
+    EXPECT_EQ(verdict.obstacle, row.obstacle);
+    EXPECT_EQ(verdict.doubt, row.doubt);
+  }
+}
+
+TEST(Verdict, ARollbackMarkerSparesARestartEveryOtherNode) {
+  const auto restart = [] { return Scene().marker_at({2, 100}); };
+  check({
+      {"all answer", restart(), resume},
+      {"etcd may yet object", restart().without_etcd(), resume, Obstacle::objections},
+      {"nobody answers", restart().without_etcd().silent({0, 1, 2, 3, 4}).late(), resume},
+      {"etcd was restored", restart().restored(), resume},
+      {"an upgrade", restart().from_release_0_1_0(), resume},
+      {"the marker is ahead", restart().marker_at({2, 101}), recover},
+      {"both have gone back", restart().disk_at({2, 95}).marker_at({2, 95}), recover},
+      {"its start was cut short",
+       restart().with([](Scene& it) { it.disk.state.set_is_starting(true); }), reboot},
+      {"another start has fenced a node",
+       restart().on({4}, [](auto& it) { it.fence = make_epoch(3, 1); }), reboot},
+  });
+}
+
+TEST(Verdict, AStartMeetsEveryMajorityOfItsWitnesses) {
+  check({
+      {"two vouch", Scene().silent({2, 3, 4}), reboot},
+      {"one vouches", Scene().silent({1, 2, 3}), reboot, Obstacle::pool},
+      {"two have rebooted", Scene().rebooted({1, 2}).silent({3}), reboot, Obstacle::pool},
+      {"all have rebooted", Scene().rebooted({0, 1, 2, 3}).silent({4}), reboot},
+      {"the absent one is retired", Scene().rebooted({0, 1, 2}).gone({3}), reboot},
+      {"two are lost", Scene().emptied({0}).gone({1}), reboot},
+      {"three are", Scene().emptied({0, 1}).gone({2}), reboot, Obstacle::lost_witnesses},
+      {"and an order", Scene().emptied({0, 1, 2}).ordered(Obstacle::lost_witnesses), reboot},
+      {"etcd is down", Scene().without_etcd().late(), reboot, Obstacle::etcd},
+      {"an order for etcd", Scene().without_etcd().ordered(Obstacle::etcd), resume},
+      {"an order for the pool", Scene().silent({0, 1, 2, 3}).ordered(Obstacle::pool), reboot},
+      {"no order makes an old disk current",
+       Scene().disk_at({2, 80}).silent({0, 1, 2, 3}).ordered(Obstacle::pool), recover,
+       Obstacle::pool},
+  });
+}
+
+TEST(Verdict, AnOldDiskRecoversFromACatalogThatIsProvedTheNewest) {
+  const auto lags = [](auto& it) { it.head = Scene::head({2, 99}); };
+  check({
+      {"an empty disk", Scene().disk_at({}), recover},
+      {"one witness has the last commit", Scene().disk_at({2, 99}).on({0, 1, 2}, lags), recover},
+      {"two witnesses are lost", Scene().disk_at({}).emptied({0, 1}), recover},
+      {"three are", Scene().disk_at({}).emptied({0, 1, 2}), recover, {}, Doubt::lost},
+      {"two, and a cold start",
+       Scene().disk_at({}).emptied({0, 1}).cold_start(),
+       recover,
+       {},
+       Doubt::lost},
+      {"below the floor",
+       Scene().disk_at({}).on({0, 1, 2, 3}, [](auto& it) { it.catalog = {}; }),
+       recover,
+       {},
+       Doubt::lost},
+      {"a silent node may have a copy", Scene().disk_at({}).emptied({0, 1, 2}).silent({4}), recover,
+       Obstacle::pool, Doubt::lost},
+      {"a restore", Scene().disk_at({}).restored(), recover, {}, Doubt::restore},
+      {"an upgrade", Scene().disk_at({}).from_release_0_1_0(), recover, {}, Doubt::upgrade},
+  });
+}
+
+TEST(Verdict, ADiskMayComeBackIfNothingWasChangedMeanwhile) {
+  const auto after = [](CommitCounter change, bool is_open_ended) {
+    return Scene().recorded(Scene::head(unchanged(3, 5, change), is_open_ended));
+  };
+  const auto has_drops = [](Scene& it) { it.disk.has_drops = true; };
+  check({
+      {"another disk has only been read", after({2, 100}, false), catch_up},
+      {"it has taken a write", Scene().recorded(Scene::head({3, 5})), recover},
+      {"an empty disk has missed unanswered writes", after({2, 95}, true), catch_up},
+      {"a copy has", after({2, 95}, false), catch_up, Obstacle::other_last_writes},
+      {"drops", after({2, 95}, true).with(has_drops), catch_up},
+      {"and a catalog that no head names",
+       after({2, 95}, true).with(has_drops).on({0}, [](auto& it) { ++it.catalog.count; }), catch_up,
+       Obstacle::other_last_writes},
+      {"a recovered disk",
+       after({1, 9}, true).disk_at(unchanged(2, 100, {1, 9})).with([](Scene& it) {
+         it.disk.state.set_is_stand_in(true);
+       }),
+       recover},
+  });
+}
+
+TEST(Verdict, ARecoveryWithoutAMajorityLetsNoDiskComeBackUnasked) {
+  const Verdict blind = judge(Scene().disk_at({}).emptied({0, 1, 2, 3}));
+  const auto head = Scene::head(unchanged(3, 5, blind.last_change), blind.is_open_ended);
+  EXPECT_EQ(judge(Scene().disk_at({2, 90}).recorded(head)).obstacle, Obstacle::other_last_writes);
+}
+
+TEST(Verdict, ARootThatMayBeOldMakesAStartHearEveryNode) {
+  const auto knows_later_set = [](auto& it) { it.head.mutable_witness_set()->set_count(1); };
+  check({
+      {"a cold start", Scene().cold_start(), reboot},
+      {"beside a silent node", Scene().cold_start().silent({4}), reboot, Obstacle::pool},
+      {"a later set", Scene().on({0}, knows_later_set).silent({4}), reboot, Obstacle::pool},
+      {"an upgrade", Scene().from_release_0_1_0().silent({4}), reboot, Obstacle::pool},
+      {"a restore", Scene().restored(), reboot, Obstacle::restore},
+      {"and an order", Scene().restored().ordered(Obstacle::restore), reboot},
+      {"no pool", Scene().without_pool().cold_start(), reboot},
+      {"no pool, and an old disk", Scene().without_pool().disk_at({2, 80}), recover},
+      {"old only by a backup", Scene().without_pool().disk_at({2, 80}).restored(), recover,
+       Obstacle::old_by_a_backup, Doubt::restore},
+  });
+}
+
+TEST(Verdict, AnotherMachineNeedsAnOrderAndAnyOtherBootWaitsForTheLease) {
+  Scene scene;
+  EXPECT_FALSE(judge(scene).outlasts_lease);
+  scene.machine.boot = BootId{2};
+  EXPECT_EQ(judge(scene).obstacle, Obstacle::none);
+  EXPECT_TRUE(judge(scene).outlasts_lease);
+  scene.etcd->root.set_former_boot(2);
+  EXPECT_EQ(judge(scene).obstacle, Obstacle::other_machine);
+
+  scene.machine = {.id = MachineId{2}, .boot = BootId{3}};
+  EXPECT_EQ(judge(scene).obstacle, Obstacle::other_machine);
+  scene.machine.takes_over = true;
+  EXPECT_EQ(judge(scene).obstacle, Obstacle::none);
+  EXPECT_TRUE(judge(scene).outlasts_lease);
+}
+
+}  // namespace
+}  // namespace tierswap

@@ -51,6 +51,9 @@
 #ifndef PROPOSALS
 #define PROPOSALS 0
 #endif
+#ifndef COPIES
+#define COPIES 0  /* Of a catalog, from one node to another. */
+#endif
 #ifndef FAULTS
 #define FAULTS 0  /* Of pool nodes, one for each at most. */
 #endif
@@ -167,7 +170,7 @@ byte late_epoch; Set late_set; Head late_head; byte late_dropped; bit late_era;
 /* The checks' own. */
 byte dead, last_version, guest_version, earlier_versions[2];
 bit may_be_lost = !IN_POOL; bit had_other_disk, only_etcd_knew;
-byte writes, moves, starts, proposals, unnoticed;
+byte writes, moves, starts, proposals, copies, unnoticed;
 hidden byte i; hidden byte is_old;
 
 #define COUNTED(set, nodes_) SIZE(set.nodes & (nodes_) & \
@@ -518,6 +521,9 @@ end:
        catalogs[n] = 0; listing = listing & ~ONE(n); fences[n] = 0) \
   STEP(MAY_FAIL(n) && !UNNOTICED && SIZE(left) + 2 < NODES, left = left | ONE(n))
 
+#define COPY_CATALOG(from, to) STEP(copies < COPIES && catalogs[from] > catalogs[to], \
+  copies++; catalogs[to] = catalogs[from]; listing = listing & ~ONE(to) | (listing >> from & 1) << to)
+
 init {
   d_step {
     for (i : 0 .. NODES) {
@@ -536,7 +542,10 @@ init {
 end:
   do
 #if NODES > 0
-  FAULTS_OF(0) FAULTS_OF(1)
+  FAULTS_OF(0) FAULTS_OF(1) COPY_CATALOG(0, 1) COPY_CATALOG(1, 0)
+#endif
+#if NODES > 2
+  COPY_CATALOG(0, 2) COPY_CATALOG(2, 0) COPY_CATALOG(1, 2) COPY_CATALOG(2, 1)
 #endif
 #if NODES > 2 && (FAULTS > 2 || PROPOSALS > 0)  /* Otherwise all nodes are alike. */
   FAULTS_OF(2)

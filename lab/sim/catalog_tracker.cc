@@ -9,8 +9,8 @@ namespace tierswap::sim {
 void CatalogTracker::on_request_to(const std::string& node, ByteView message) {
   pb::Request request;
   request.ParseFromArray(message.data(), static_cast<int>(message.size()));
-  if (!request.has_put_catalog()) return;
-  const pb::CatalogUpdate& update = request.put_catalog().update();
+  if (!request.record_ledger().has_catalog()) return;
+  const pb::CatalogUpdate& update = request.record_ledger().catalog();
   for (const auto& name : update.removed()) listed_since_.erase(decode(name));
   for (const pb::Catalog::Segment& segment : update.catalog().segments()) {
     auto& slots = listed_since_[decode(segment.name())];
@@ -22,20 +22,22 @@ void CatalogTracker::on_request_to(const std::string& node, ByteView message) {
       }
     }
   }
-  // A catalog that the host carries is on two nodes only once the second has answered.
-  if (!is_unfinished(update) && !request.relay().is_first())
-    unanswered_[{node, request.id()}] = number_of(update);
+  if (!is_unfinished(update)) unanswered_[{node, request.id()}] = number_of(update);
 }
 
 void CatalogTracker::on_reply_from(const std::string& node, ByteView message) {
   pb::Reply reply;
   if (unanswered_.empty() ||
       !reply.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
-      !reply.has_catalog_number() || reply.error_code() != 0) {
+      !reply.has_ledger_receipt() || reply.error_code() != 0) {
     return;
   }
-  if (const auto call = unanswered_.extract({node, reply.id()}))
-    stored_ = std::max(stored_, call.mapped());
+  const auto call = unanswered_.extract({node, reply.id()});
+  if (!call || decode(reply.ledger_receipt().catalog()) < call.mapped()) return;
+  for (const auto& [other, number] : stored_on_) {
+    if (other != node) stored_ = std::max(stored_, std::min(number, call.mapped()));
+  }
+  stored_on_[node] = call.mapped();
   std::erase_if(unanswered_, [this](const auto& call) { return call.second <= stored_; });
 }
 

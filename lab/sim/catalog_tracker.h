@@ -23,6 +23,7 @@ class CatalogTracker {
   std::map<Serial, std::map<uint32_t, Serial>> listed_since_;
   // By node and call: the catalog that the call would complete.
   std::map<std::pair<std::string, uint64_t>, Serial> unanswered_;
+  std::map<std::string, Serial> stored_on_;
   Serial stored_;
 };
 

@@ -34,6 +34,8 @@ class Cluster {
   // may be gone, and a segment may be beyond repair.
   bool pool_may_have_lost_pages() const { return pool_may_have_lost_pages_; }
 
+  // With their disks, or by leaving, whether or not repairs came in between.
+  size_t pool_nodes_lost_since_healing() const;
   // Whether so many pool nodes hold what is guaranteed, beside the pages of hosts that overbook.
   bool reservations_fit(uint64_t nodes);
 
@@ -76,6 +78,8 @@ class Cluster {
   uint64_t room_for(Host& host);
 
   Time fault_free_since_ = kNever;
+  Time healed_at_;
+  std::set<const PoolServer*> gone_when_healed_;
   bool pool_may_have_lost_pages_ = false;
   bool lost_pages_may_be_back_ = false;
   uint32_t vms_ordered_ = 0;

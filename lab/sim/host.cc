@@ -136,7 +136,7 @@ void Host::on_request_while_starting(ByteView message) {
   pb::Request request;
   if (!may_lack_last_moves_ ||
       !request.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
-      !request.has_put_catalog()) {
+      !request.record_ledger().has_catalog()) {
     return;
   }
   for (auto& [name, tenant] : tenants) {

@@ -1,7 +1,4 @@
 #include "base/rare_path.h"
-#include "format/serial.h"
-#include "host/pool_client/refusal_log.h"
-#include "registry/record_json.h"
 #include "sim/faults/faults.h"
 #include "sim/violation.h"
 
@@ -139,25 +136,8 @@ Task<> restore_etcd(Cluster& cluster) {
   co_await restore_etcd_now(cluster);
 }
 
-// While a host cannot reach the pool, etcd alone records its refusals.
-static bool only_etcd_knows(Cluster& cluster, const Host& host) {
-  Serial last_refusal;
-  for (const auto& [name, value] : cluster.world.etcd.keys) {
-    if (!name.starts_with("refusals/" + host.name() + "/")) continue;
-    for (const RefusalEntry& entry : entries_of(*from_json<pb::RefusalRecord>(name, value)))
-      last_refusal = std::max(last_refusal, entry.through);
-  }
-  const auto knows_refusal = [&](PoolServer* server) {
-    const Disk& disk = server->computer().disk;
-    const auto state = state_on(disk.as_it_reads(), disk.size(), server->options());
-    return state && state->catalog_of(host.options().owner).number() > last_refusal;
-  };
-  return last_refusal != Serial{} && std::ranges::count_if(cluster.pool(), knows_refusal) < 2;
-}
-
 Task<> restore_etcd_beside_lost_disks(Cluster& cluster) {
   co_await wait_until_mid_operation(cluster, any_node(cluster));
-  for (Host& host : cluster.hosts) host.may_lack_refusals |= only_etcd_knows(cluster, host);
   rare_path<"sim: etcd goes back beside lost disks">();
   co_await restore_etcd_now(cluster);
 }

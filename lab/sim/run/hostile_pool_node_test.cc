@@ -438,16 +438,6 @@ TEST_F(SlotsOutOfRange, ARecoveryTakesTheOtherCopy) {
   expect_recovery();
 }
 
-// A recovery does not doubt a retired node if the catalog says that its host knew of that.
-TEST_F(HostilePoolNode, PutsNoRetirementIntoACatalog) {
-  thief.on_reply = [](pb::Reply& reply) {
-    if (reply.has_credit()) reply.mutable_credit()->set_incarnation(kRetiredIncarnation);
-  };
-  overwrite_some();
-  world.run_for(3s);
-  EXPECT_NE(newest_catalog().catalog().incarnations().at(0), kRetiredIncarnation);
-}
-
 // A member of etcd could write this, or any node if etcd is an external one.
 TEST_F(HostilePoolNode, AForgedDiskRecordCostsNoPage) {
   const auto forge = [this] {

@@ -19,16 +19,25 @@ void decide_on_disk(Cluster& cluster, Host& host) {
   host.start();
 }
 
+// If the faults cannot have caused the wait, nobody helps the host, and the run fails.
+bool may_need_order(Cluster& cluster, const std::string& awaited) {
+  if (awaited.contains("could confirm its disk"))
+    return cluster.pool_nodes_lost_since_healing() >= 2;
+  if (awaited.contains("lost with the disks"))
+    return cluster.pool_nodes_lost_since_healing() + cluster.etcd_may_go_back >= 3;
+  return awaited.contains("etcd was restored");
+}
+
 }  // namespace
 
 void give_orders_after_restore(Cluster& cluster) {
   for (Host& host : cluster.hosts) {
     const std::string awaited = host.waiting_for();
-    if (!awaited.starts_with("an operator") || !awaited.contains("etcd was restored")) continue;
+    if (!awaited.starts_with("an operator") || !may_need_order(cluster, awaited)) continue;
     spdlog::debug("an operator decides for {}, which waits for {}", host.name(), awaited);
     if (host.remedy() == pb::TRUST_DISK) {
       decide_on_disk(cluster, host);
-    } else if (cluster.pool_may_have_lost_pages() || host.may_lack_refusals) {
+    } else if (cluster.pool_may_have_lost_pages()) {
       std::ignore = host.discard_pages();
     } else {
       rare_path<"sim: an operator trusts a catalog after a restore">();

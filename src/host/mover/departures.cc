@@ -7,9 +7,8 @@
 
 namespace tierswap {
 
-Departures::Departures(Loop& loop, Index& index, IndexWriter& index_writer,
-                       CatalogPublisher& catalog)
-    : loop_(loop), index_(index), index_writer_(index_writer), catalog_(catalog) {
+Departures::Departures(Loop& loop, Index& index, IndexWriter& index_writer, Ledger& ledger)
+    : loop_(loop), index_(index), index_writer_(index_writer), ledger_(ledger) {
   std::vector<PageRef> pages;
   for (const auto& [id, vm] : index_.vms()) {
     for (const auto& [page, departure] : vm.departing) pages.push_back({id, page});
@@ -19,10 +18,12 @@ Departures::Departures(Loop& loop, Index& index, IndexWriter& index_writer,
 }
 
 Task<bool> Departures::complete(std::vector<CopiedRecord> copies) {
-  // A page in doubt may yet return to its fallback, which waits for no catalog.
+  // A page in doubt may yet return to its fallback, which waits for no catalog. And a recovery
+  // would take the new copy of a page for the one that it has just dropped.
   std::erase_if(copies, [this](const CopiedRecord& it) {
     const PageRef ref = it.record.ref;
-    return !if_movable(index_, it.record) || find(ref) || index_.fallbacks().contains(ref);
+    return !if_movable(index_, it.record) || find(ref) || index_.fallbacks().contains(ref) ||
+           index_.drops().last_of(ref.vm, {ref.page, 1}) > 0;
   });
   pb::HostChange begun;
   for (const CopiedRecord& it : copies) add_page(*begun.mutable_departures_begun(), it.record.ref);
@@ -35,11 +36,11 @@ Task<bool> Departures::complete(std::vector<CopiedRecord> copies) {
   for (const auto& [record, location] : copies) {
     Departure* departure = find(record.ref);
     if (!departure || departure->is_cancelled || !if_movable(index_, record)) continue;
-    catalog_.list(*departure, {record.from.version, location});
+    index_.segments().mark_current(departure->listed.emplace(record.from.version, location));
     lists_any = true;
   }
   const bool is_stored =
-      !lists_any || co_await catalog_.publish(loop_.now() + tuning::kDepartureTimeout);
+      !lists_any || co_await ledger_.publish(loop_.now() + tuning::kDepartureTimeout);
 
   // The cleaner may have moved a record meanwhile, which leaves its version as it was.
   pb::HostChange ended;
@@ -70,13 +71,12 @@ Departure* Departures::find(PageRef ref) {
 // The journal forgets a departure only once no recovery would find its copy.
 Task<> Departures::cancel(std::vector<PageRef> pages) {
   if (pages.empty()) co_return;
-  bool may_be_listed = false;
   pb::HostChange ended;
   for (const PageRef ref : pages) {
-    if (Departure* departure = find(ref)) may_be_listed |= catalog_.unlist(*departure);
+    if (Departure* departure = find(ref)) index_.cancel(*departure);
     add_page(*ended.mutable_departures_ended(), ref);
   }
-  if (may_be_listed) co_await catalog_.publish(kNever);
+  co_await ledger_.publish(kNever);
   index_writer_.append(ended);
 }
 

@@ -3,7 +3,7 @@
 //
 // A recovery finds only what a catalog lists. So a page stays local, and keeps its record, until
 // two nodes have a catalog that lists its copy. Meanwhile it is *departing*: a change to it cancels
-// the move, and waits for a catalog without the copy, like a change to a pool page. The journal
+// the move, and drops the copy, like a change to a pool page. The journal
 // knows which pages are departing before any catalog lists them, so that holds after a restart too.
 #pragma once
 
@@ -20,7 +20,7 @@ struct CopiedRecord {
 class Departures {
  public:
   // It cancels the departures of an earlier run.
-  Departures(Loop& loop, Index& index, IndexWriter& index_writer, CatalogPublisher& catalog);
+  Departures(Loop& loop, Index& index, IndexWriter& index_writer, Ledger& ledger);
 
   // Switches the local pages that stay unchanged to their copies, and returns when that is durable.
   // It returns false if the pool takes no catalog, and all pages then stay. The caller has just
@@ -29,7 +29,7 @@ class Departures {
   Task<bool> complete(std::vector<CopiedRecord> copies);
 
   // Whether a departure that began now would have to wait for the pool to take catalogs again.
-  bool is_blocked() const { return catalog_.is_failing(); }
+  bool is_blocked() const { return !ledger_.can_publish(); }
 
  private:
   Departure* find(PageRef ref);
@@ -38,7 +38,7 @@ class Departures {
   Loop& loop_;
   Index& index_;
   IndexWriter& index_writer_;
-  CatalogPublisher& catalog_;
+  Ledger& ledger_;
   Scope scope_;
 };
 

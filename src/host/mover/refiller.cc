@@ -164,9 +164,7 @@ Task<std::vector<MovedRecord>> Refiller::refill(std::vector<MovedRecord> records
 
 Task<Done> Refiller::read_owners(Target& target) {
   const Segment& segment = index_.segments().at(target.handle);
-  Bytes needed = segment.current;
-  for (const auto& [slot, withheld] : segment.withheld) set_bit(needed, slot);
-  auto summary = co_await read_summary(pool_.reader, target.handle, segment, std::move(needed),
+  auto summary = co_await read_summary(pool_.reader, target.handle, segment, segment.current,
                                        loop_.now() + tuning::kRefillStepTimeout, {}, {},
                                        SummaryProof::signature);
   if (summary) target.summary = std::move(*summary);
@@ -196,10 +194,10 @@ void Refiller::find_gaps(Target& target) {
   for (const auto& [ref, entry] : target.summary->owners) {
     const VmState* vm = index_.find(ref.vm);
     const bool is_live = vm && ref.page < vm->table.pages() && vm->table.get(ref.page) == entry;
-    if (!is_live && !segment.withheld.contains(entry.location.slot())) continue;
+    if (!is_live) continue;
     staying[entry.location.offset()] = entry.location.length();
     set_bit(used_slots, entry.location.slot());
-    if (is_live) live_bytes += entry.location.length();
+    live_bytes += entry.location.length();
   }
   // A fallback is live too, and keeps the whole segment as it is.
   if (live_bytes != segment.live_bytes) return;
@@ -217,8 +215,7 @@ void Refiller::find_gaps(Target& target) {
     begin = std::max(begin, offset + length);
   }
   for (uint32_t slot = segment.slots; slot-- > 0;) {
-    if (!test_bit(used_slots, slot) && !segment.withheld.contains(slot))
-      target.free_slots.push_back(slot);
+    if (!test_bit(used_slots, slot)) target.free_slots.push_back(slot);
   }
 }
 
@@ -229,13 +226,11 @@ Task<> Refiller::drop_outdated_copies(Serial name, const Summary& summary) {
     const VmState* vm = index_.find(it.ref.vm);
     const PageEntry now =
         vm && it.ref.page < vm->table.pages() ? vm->table.get(it.ref.page) : PageEntry{};
-    return now.version == it.entry.version &&
-           (now == it.entry || segment->withheld.contains(it.entry.location.slot()));
+    return now == it.entry;
   };
   if (!segment || std::ranges::any_of(summary.owners, stays)) co_return;
   // The summary is only a node's word. Current copies go only if the index needs nothing of them.
-  const bool is_unused =
-      segment->live_bytes == 0 && segment->withheld.empty() && !segment->is_being_refilled;
+  const bool is_unused = segment->live_bytes == 0 && !segment->is_being_refilled;
   if ((summary.generation >= segment->generation && !is_unused) || !co_await make_gaps_final())
     co_return;
   rare_path<"mover: an outdated copy is emptied and dropped">();
@@ -245,9 +240,9 @@ Task<> Refiller::drop_outdated_copies(Serial name, const Summary& summary) {
 Task<bool> Refiller::make_gaps_final() {
   const Time deadline = loop_.now() + tuning::kRefillStepTimeout;
   Future<> later_commit = index_writer_.durable();
-  if (!co_await pool_.catalog.publish(deadline)) co_return false;
+  if (!co_await ledger_.publish(deadline)) co_return false;
   co_await later_commit;
-  co_return co_await progress_.record_in_pool(deadline);
+  co_return co_await ledger_.record_in_pool(deadline);
 }
 
 Task<bool> Refiller::fill(Target& target) {

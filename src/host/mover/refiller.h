@@ -17,13 +17,13 @@ namespace tierswap {
 class Refiller {
  public:
   Refiller(Loop& loop, Index& index, IndexWriter& index_writer, PageWriter& writer,
-           PoolClient& pool, ProgressRecorder& progress, Departures& departures)
+           PoolClient& pool, Ledger& ledger, Departures& departures)
       : loop_(loop),
         index_(index),
         index_writer_(index_writer),
         writer_(writer),
         pool_(pool),
-        progress_(progress),
+        ledger_(ledger),
         departures_(departures) {}
 
   // Whether there may be gaps that are worth filling.
@@ -57,7 +57,7 @@ class Refiller {
   IndexWriter& index_writer_;
   PageWriter& writer_;
   PoolClient& pool_;
-  ProgressRecorder& progress_;
+  Ledger& ledger_;
   Departures& departures_;
   Serial last_considered_;
   Time last_filled_ = Time::min();

@@ -16,7 +16,7 @@
 namespace tierswap {
 namespace {
 
-// If not, the host's commit counter may soon need a member that the host has not heard of yet.
+// If not, the host's ledger may soon need a member that the host has not heard of yet.
 bool has_majority_to_spare(const std::vector<Link>& links) {
   const size_t responsive =
       std::ranges::count_if(links, [](const Link& link) { return link->reads.responsive(); });
@@ -118,18 +118,9 @@ Task<bool> PoolLinks::refresh() {
     known.clear_signature();
   }
   co_await save_members();
-  // Such a node may be draining again, and have admitted a loss since. It then waits for a catalog
-  // that is later than that loss, but it has no link on which to name its incarnation.
-  for (const auto& member : roster->pool_members) {
-    if (member.state() != pb::PoolMember::DRAINING || find(PoolNodeId{member.id()})) continue;
-    const auto record = co_await registry_.disk(node_name(PoolNodeId{member.id()}));
-    if (record && record->complete_since() != kRetiredIncarnation)
-      note_incarnation(member.id(), record->complete_since());
-  }
   co_return true;
 }
 
-// A shard that commits nothing gets no other list from the nodes.
 Task<> PoolLinks::refresh_from_nodes() {
   is_refreshing_from_nodes_ = true;
   co_await ask_for_members();
@@ -143,40 +134,18 @@ Task<bool> PoolLinks::ask_for_members() {
   co_return std::ranges::count(answered, false) == 0;
 }
 
+// Only the registry changes or removes a member.
 Task<bool> PoolLinks::ask_for_members(Link link) {
   if (!link->reads.responsive()) co_return false;
-  const pb::Reply reply = co_await call_for_members(link);
-  if (!reply.has_progress()) co_return false;
-  if (!knows_members(reply.progress())) co_await add_members(reply.progress());
-  co_return knows_members(reply.progress());
-}
-
-Task<bool> PoolLinks::learn_members(Link link, pb::Progress progress) {
-  if (knows_members(progress)) co_return true;
-  const pb::Reply reply = co_await call_for_members(link);
-  co_await add_members(reply.progress());
-  co_return knows_members(progress);
-}
-
-bool PoolLinks::knows_members(const pb::Progress& progress) const {
-  return std::ranges::all_of(progress.members(), [this](const auto& member) {
-    const auto known = members_.find(member.id());
-    return find(PoolNodeId{member.id()}) != nullptr ||
-           (known != members_.end() && known->second.state() == pb::PoolMember::LEFT);
-  });
-}
-
-Task<pb::Reply> PoolLinks::call_for_members(Link link) {
-  pb::Request request;  // Without an epoch, which brings the signatures.
+  pb::Request request;  // Without an epoch, it waits for no sync.
   request.set_owner(std::to_underlying(owner_));
-  request.mutable_record_progress();
-  co_return co_await link->reads.call(request, tuning::kProgressRecordTimeout);
-}
-
-Task<> PoolLinks::add_members(pb::Progress progress) {
-  for (const auto& named : progress.members()) {
+  request.mutable_read_ledger();
+  const pb::Reply reply = co_await link->reads.call(request, tuning::kPoolReadTimeout);
+  bool is_complete = reply.has_ledger_copy();
+  for (const auto& named : reply.ledger_copy().members()) {
     if (members_.contains(named.id())) continue;
-    if (!is_signed(signer(), named)) break;
+    is_complete = is_signed(signer(), named);
+    if (!is_complete) break;
     rare_path<"host: a pool node names a new member">();
     pb::PoolMember& member = members_[named.id()];
     member.set_id(named.id());
@@ -184,6 +153,7 @@ Task<> PoolLinks::add_members(pb::Progress progress) {
     if (named.state() == pb::PoolMember::DRAINING) member.set_state(named.state());
   }
   co_await save_members();
+  co_return is_complete;
 }
 
 Task<> PoolLinks::save_members() {
@@ -200,7 +170,6 @@ void PoolLinks::adopt(const pb::HostChange::Members& members) {
   std::vector<Link> links;
   std::vector<Link> moved;
   for (const auto& member : members.members()) {
-    if (member.retired()) note_incarnation(member.id(), kRetiredIncarnation);
     if (member.state() == pb::PoolMember::LEFT) continue;
     Link link = find(PoolNodeId{member.id()});
     if (!link || link->member.address() != member.address()) {
@@ -216,7 +185,7 @@ void PoolLinks::adopt(const pb::HostChange::Members& members) {
     const std::scoped_lock lock(mutex_);
     links_.swap(links);
   }
-  // A call to a former address would keep the next commit counter from that node until it times
+  // A call to a former address would keep the next head from that node until it times
   // out.
   for (const Link& link : moved) link->reads.abandon_calls();
 }
@@ -257,7 +226,7 @@ Task<pb::Reply> PoolLinks::call(Link link, Peer PoolLink::* connection, pb::Requ
                                 Duration timeout) {
   request.set_owner(std::to_underlying(owner_));
   request.set_epoch(std::to_underlying(epoch_));
-  if (!request.has_signature() && !request.has_read_segment())
+  if (!request.has_signature() && !request.has_read_segment() && !request.has_record_ledger())
     *request.mutable_signature() = epoch_signature_;
   // After a short timeout the caller tries other nodes, which a refill cannot.
   const bool is_patient = timeout >= tuning::kMinPatientTimeout || request.has_refill_segment();
@@ -285,20 +254,7 @@ Task<pb::Reply> PoolLinks::call(Link link, Peer PoolLink::* connection, pb::Requ
   }
   // etcd decides a member's state, but the node's own answer brings the news seconds sooner.
   if (reply.credit().leaving()) link->member.set_state(pb::PoolMember::DRAINING);
-  const uint32_t claimed = std::max(reply.credit().incarnation(),
-                                    reply.fence().catching_up() ? 0 : reply.fence().incarnation());
-  // Only the operator's order shows that a node is retired.
-  if (claimed != kRetiredIncarnation) note_incarnation(link->member.id(), claimed);
   co_return reply;
-}
-
-void PoolLinks::note_incarnation(uint32_t node, uint32_t incarnation) {
-  if (incarnation == 0 || incarnation <= incarnations_[node]) return;
-  incarnations_[node] = incarnation;
-  pb::HostChange change;
-  (*change.mutable_incarnations())[node] = incarnation;
-  index_writer_.append(change);
-  changed_.notify();
 }
 
 Task<pb::Reply> PoolLinks::call_pair(Link primary, Link partner, pb::Request request,
@@ -347,19 +303,15 @@ Task<std::vector<pb::Reply>> PoolLinks::introduce(std::array<Link, 2> pair, Dura
 Task<pb::Reply> PoolLinks::carry(std::array<Link, 2> pair, std::vector<pb::Reply> introductions,
                                  pb::Request request, Duration timeout) {
   pb::Reply reply;
-  uint32_t third_nodes_needed = 0;
   for (const size_t i : {0, 1}) {
     pb::Relay& relay = *request.mutable_relay();
     relay.set_other(pair[1 - i]->member.id());
     *relay.mutable_others_version() = introductions[1 - i].relay().version();
-    if (request.has_put_catalog())
-      *relay.mutable_others_greeting() = introductions[1 - i].relay().greeting();
     relay.set_is_first(i == 0);
     reply = co_await call(pair[i], &PoolLink::writes, request, timeout);
     if (!outcome(reply)) break;
     if (!is_same_process(reply.relay().version(), introductions[i].relay().version()))
       co_return error_reply({Code::unreachable, node_name(pair[i]->id()) + " has restarted"});
-    third_nodes_needed = std::max(third_nodes_needed, reply.third_nodes_needed());
   }
   // Otherwise the first node may make another copy, for fear that the second has missed the refill.
   if (outcome(reply) && request.has_refill_segment()) {
@@ -371,7 +323,6 @@ Task<pb::Reply> PoolLinks::carry(std::array<Link, 2> pair, std::vector<pb::Reply
     *relay.mutable_refilled_generation() = request.refill_segment().generation();
     co_await call(pair[0], &PoolLink::writes, std::move(news), timeout);
   }
-  reply.set_third_nodes_needed(third_nodes_needed);
   co_return reply;
 }
 

@@ -42,9 +42,6 @@ struct PoolLink {
 };
 using Link = std::shared_ptr<PoolLink>;
 
-// In place of a retired node's incarnation, this tells a recovery that no later catalog went there.
-inline constexpr uint32_t kRetiredIncarnation = UINT32_MAX;
-
 class PoolLinks {
  public:
   // `on_fenced` is given the epoch that has outranked this one, once a node has proved it.
@@ -64,27 +61,11 @@ class PoolLinks {
   bool has_slow_call() const;
   Link find(PoolNodeId id) const;
   uint32_t leavers() const { return leavers_; }  // How many members have left.
-  // Notified when members, their responsiveness or their incarnations change.
+  // Notified when members or their responsiveness change.
   Signal& changed() { return changed_; }
-
-  // Meanwhile no catalog or manifest is sent, since it might replace that of a newer disk.
-  bool withholds_state() const { return withholds_state_; }
-  void withhold_state(bool withholds) {
-    withholds_state_ = withholds;
-    changed_.notify();
-  }
-
-  // The highest incarnation of each node that this run or an earlier one has heard of. It must
-  // never go down, or a recovery would take a catalog for older than a node's loss of data.
-  const std::map<uint32_t, uint32_t>& incarnations() const { return incarnations_; }
-  void note_incarnation(uint32_t node, uint32_t incarnation);
 
   // Asks the registry now. False if it did not answer.
   Task<bool> refresh();
-  // Adds the members that a pool node knows of and this shard does not. Only the registry changes
-  // or removes a member. False if the node has not shown their signatures; its answer then must not
-  // count.
-  Task<bool> learn_members(Link link, pb::Progress progress);
   // Asks every node that responds for its members, and adds them. False unless all have answered.
   Task<bool> ask_for_members();
 
@@ -108,9 +89,6 @@ class PoolLinks {
   Task<> refresh_loop();
   Task<> refresh_from_nodes();
   Task<bool> ask_for_members(Link link);
-  Task<pb::Reply> call_for_members(Link link);
-  Task<> add_members(pb::Progress progress);
-  bool knows_members(const pb::Progress& progress) const;
   Task<> ping_loop(Link link);
   Task<std::vector<pb::Reply>> introduce(std::array<Link, 2> pair, Duration timeout);
   Task<pb::Reply> carry(std::array<Link, 2> pair, std::vector<pb::Reply> introductions,
@@ -126,14 +104,12 @@ class PoolLinks {
   const bool has_pool_;
   bool has_warned_of_pool_ = false;
   bool is_refreshing_from_nodes_ = false;
-  bool withholds_state_ = false;
   std::function<void(Epoch)> on_fenced_;
   Signal changed_;
   std::map<uint32_t, pb::PoolMember> members_;  // Like the index's, with the pending changes.
   mutable std::shared_mutex mutex_;             // The loop holds it to replace `links_`.
   std::vector<Link> links_;
   uint32_t leavers_ = 0;
-  std::map<uint32_t, uint32_t> incarnations_ = index_.incarnations();
   std::map<std::set<PoolNodeId>, Time> failing_since_;  // Pairs that may not reach each other.
   Scope scope_;
 };

@@ -210,17 +210,11 @@ void Vm::note_swap_out(PageNo page, const PackedPage& contents, Change change) {
 
 // Works in slices, so that other VMs get their turn, and skips pages that are already free.
 // Finishing a slice is progress, so each has the whole timeout.
-//
-// A refused guest must not wait for third records. A recovery may then find these pages again, so
-// they first pass to a guest that does not exist. Their own could otherwise return and change one.
 Task<Result<>> Vm::free(PageRange pages, Time deadline) {
   const Time began = loop_.now();
   const auto renewed_deadline = [&] {
     return deadline == kNever ? kNever : deadline + (loop_.now() - began);
   };
-  const bool disowns = has_refused_guest_ && spec().is_memory() && writer_.lacks_third_record();
-  const CatalogNeed need = disowns ? CatalogNeed::pair : CatalogNeed::third_record;
-  if (disowns) make_next_guest();
   if (spec().is_memory() && !writer_.can_change_pool_pages(state_))
     co_await free_local_pages(pages, deadline);
   bool submitted_any = false;
@@ -231,7 +225,7 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
     page = state_.table.first_to_free(ahead);
     if (page < ahead.end()) {
       const PageRange slice{page, std::min(tuning::kFreeSlicePages, pages.end() - page)};
-      const auto submitted = co_await writer_.submit_free(state_, slice, renewed_deadline(), need);
+      const auto submitted = co_await writer_.submit_free(state_, slice, renewed_deadline());
       if (!submitted) {
         note_refusal(submitted.error());
         // The pool may be in reach, and still take no catalog.
@@ -472,13 +466,8 @@ pb::VmStatus Vm::status() const {
   pb::VmStatus status;
   *status.mutable_spec() = state_.spec;
   status.set_dram_pages(state_.dram_pages);
-  // Like a local page, one that a recovery might not find would be lost with this disk.
-  uint64_t unlisted = writer_.unlisted_pages(state_);
-  status.set_unconfirmed_pages(
-      std::min(state_.pool_pages - unlisted, writer_.unconfirmed_pages(state_.id())));
-  unlisted += status.unconfirmed_pages();
-  status.set_local_pages(state_.local_pages + unlisted);
-  status.set_pool_pages(state_.pool_pages - unlisted);
+  status.set_local_pages(state_.local_pages);
+  status.set_pool_pages(state_.pool_pages);
   status.set_swap_ins(swap_ins_);
   status.set_swap_outs(swap_outs_);
   status.set_shortage(shortage());

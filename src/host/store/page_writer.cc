@@ -6,15 +6,6 @@
 namespace tierswap {
 namespace {
 
-// A client takes a refusal to mean that its page is as safe as before, so the refusal waits until a
-// recovery would find the page again. A memory guest still has the page itself, and background work
-// has no client, so those do not wait.
-Task<std::unexpected<Error>> refuse(const VmState& vm, Withholding& withheld, bool in_background,
-                                    std::unexpected<Error> refusal) {
-  if (!in_background && !vm.spec.is_memory()) co_await withheld.undo();
-  co_return refusal;
-}
-
 bool exceeds_quota(const VmState& vm, PageNo page) {
   return !vm.table.get(page).location.is_stored() && !vm.table.is_busy(page) && vm.at_quota();
 }
@@ -37,33 +28,31 @@ VmState* if_unchanged(Index& index, const MovedRecord& record) {
   return vm->table.get(page) == record.from && !vm->table.is_busy(page) ? vm : nullptr;
 }
 
-// Returns when no page in the ranges is busy, none needs a catalog, and the next commit has room
-// for more changes.
+// Returns when no page in the ranges is busy, the ledger can take the change, and the next commit
+// has room for more.
 Task<Result<>> PageWriter::await_changeable(VmState& vm, std::span<const PageRange> ranges,
-                                            Withholding& withheld, Deadline timeout,
-                                            bool needs_recording, CatalogNeed need) {
-  for (;;) {
-    if (needs_recording && !co_await unrecorded_.await_reach(timeout)) {
-      rare_path<"host: a change is refused because nobody could record it">();
-      co_return fail(Code::no_space, "neither etcd nor a majority of the pool can be reached");
-    }
+                                            Deadline timeout, bool needs_recording) {
+  for (std::optional<Ledger::Need> reached;;) {
     bool busy = index_writer_.next_commit_is_full();
-    bool listed = false;
-    const bool needs_catalog = !vm.guest_checks_versions;
+    Ledger::Need need;
     for (const PageRange pages : ranges) {
       vm.table.for_each(pages, [&](PageNo page, PageEntry entry) {
         busy |= vm.table.is_busy(page);
-        listed |= needs_catalog && entry.location.in_pool() && withheld.add(page, need);
-        if (Departure* departure = vm.departure_of(page))
-          listed |= catalog_.unlist(*departure, need) && needs_catalog;
+        if (!would_drop(vm, page, entry.location)) return;
+        ++need.drops;
+        need.leaves_pool |= entry.location.in_pool();
       });
     }
-    if (listed) {
-      if (co_await catalog_.publish(timeout, need)) continue;
-      co_return pool_is_away();
+    if ((needs_recording || need.drops > 0) && std::exchange(reached, need) != need) {
+      if (co_await ledger_.await_reach(timeout, need)) continue;
+      if (need.drops > 0) co_return pool_is_away();
+      rare_path<"host: a change is refused because nobody could record it">();
+      co_return fail(Code::no_space,
+                     "neither etcd nor a majority of the host's witnesses can be reached");
     }
     if (!busy) co_return {};
     rare_path<"host: a change waits for an earlier one">();
+    reached.reset();
     co_await index_writer_.durable();
   }
 }
@@ -75,22 +64,20 @@ Task<Result<size_t>> PageWriter::store(VmState& vm, std::span<const SealedPage> 
     on_background_change(vm.id(), pages[0].page, BackgroundChange::promotion);
   std::vector<PageRange> ranges;
   for (const SealedPage& one : pages) ranges.push_back({one.page, 1});
-  Withholding withheld = catalog_.withhold(index_, vm.id());
   const bool needs_recording = !wanted && vm.is_swap_disk();
   // That refusal needs no other node.
   if (needs_recording && exceeds_quota(vm, pages[0].page)) co_return over_quota();
   size_t stored = 0;
   for (bool has_queued = false;; has_queued = true) {
-    const auto cleared = co_await await_changeable(vm, ranges, withheld, timeout, needs_recording);
-    if (!cleared) co_return co_await refuse(vm, withheld, bool(wanted), fail(cleared));
+    const auto cleared = co_await await_changeable(vm, ranges, timeout, needs_recording);
+    if (!cleared) co_return fail(cleared);
     if (wanted && !wanted()) co_return fail(Code::cancelled);
     if (exceeds_quota(vm, pages[0].page)) co_return over_quota();
     // A new write must queue behind waiting ones, or it could starve them.
     if (has_queued || !local_.has_waiting_writers()) stored = append(vm, pages);
     if (stored > 0) break;
     if (!co_await local_.wait_for_room(vm.id(), timeout)) {
-      co_return co_await refuse(vm, withheld, bool(wanted),
-                                fail(Code::no_space, "every reachable tier is full"));
+      co_return fail(Code::no_space, "every reachable tier is full");
     }
   }
   if (needs_recording) {
@@ -99,6 +86,8 @@ Task<Result<size_t>> PageWriter::store(VmState& vm, std::span<const SealedPage> 
   } else {
     if (!wanted) index_writer_.count_swap_out(vm);
     co_await index_writer_.durable();
+    if (!wanted && !vm.guest_checks_versions)
+      co_await await_drops(vm.id(), std::span(ranges).first(stored));
   }
   co_await loop_.yield();  // One commit completes many writes. Let faults run in between.
   co_return stored;
@@ -116,22 +105,24 @@ size_t PageWriter::append(VmState& vm, std::span<const SealedPage> pages) {
   return count;
 }
 
-Task<Result<>> PageWriter::submit_free(VmState& vm, PageRange pages, Time deadline,
-                                       CatalogNeed need) {
-  Withholding withheld = catalog_.withhold(index_, vm.id());
-  const auto cleared = co_await await_changeable(vm, {&pages, 1}, withheld, {loop_.now(), deadline},
-                                                 vm.is_swap_disk(), need);
-  if (!cleared) co_return co_await refuse(vm, withheld, false, fail(cleared));
+Task<Result<>> PageWriter::submit_free(VmState& vm, PageRange pages, Time deadline) {
+  const auto cleared =
+      co_await await_changeable(vm, {&pages, 1}, {loop_.now(), deadline}, vm.is_swap_disk());
+  if (!cleared) co_return cleared;
 
   index_writer_.clear(vm, pages);
   if (vm.is_swap_disk()) unrecorded_.add(vm.id(), pages);
   co_return {};
 }
 
+Task<> PageWriter::await_drops(VmId vm, std::span<const PageRange> ranges) {
+  uint64_t last = 0;
+  for (const PageRange pages : ranges) last = std::max(last, index_.drops().last_of(vm, pages));
+  if (last > 0) co_await ledger_.record(kNever, last);
+}
+
 Task<Result<>> PageWriter::await_unlisted(VmId vm, Time deadline) {
-  if (has_listed_pages(vm) &&
-      !co_await catalog_.publish({loop_.now(), deadline}, CatalogNeed::pair))
-    co_return pool_is_away();
+  if (has_listed_pages(vm) && !co_await ledger_.publish_on_two(deadline)) co_return pool_is_away();
   co_return {};
 }
 
@@ -162,34 +153,24 @@ Task<uint64_t> PageWriter::take_back(std::span<const MovedRecord> records) {
   co_return written;
 }
 
-// Calls `change` for each page that is still as it was found, once it needs no catalog. It passes
-// over departing pages.
+// Calls `change` for each page that is still as it was found. It passes over departing pages.
 Task<> PageWriter::change_in_background(BackgroundChange kind, std::span<const MovedRecord> records,
                                         std::function<void(VmState&, const MovedRecord&)> change) {
-  std::map<VmId, std::unique_ptr<Withholding>> withheld;
-  std::vector<MovedRecord> due;
+  bool has_changed = false;
   for (const MovedRecord& record : records) {
-    const VmState* vm = if_unchanged(index_, record);
-    const bool in_pool = record.from.location.in_pool();
-    if (!vm || (in_pool && !can_change_pool_pages(*vm))) continue;
-    due.push_back(record);
-    if (in_pool && on_background_change) on_background_change(vm->id(), record.ref.page, kind);
-    if (!in_pool || vm->guest_checks_versions) continue;
-    auto& slots = withheld[vm->id()];
-    if (!slots) slots.reset(new Withholding(catalog_.withhold(index_, vm->id())));
-    slots->add(record.ref.page);
-  }
-  const bool is_unlisted =
-      withheld.empty() || co_await catalog_.publish(loop_.now() + tuning::kBackgroundChangeTimeout);
-  for (const MovedRecord& record : due) {
     while (index_writer_.next_commit_is_full()) co_await index_writer_.durable();
     VmState* vm = if_unchanged(index_, record);
-    if (!vm || vm->departing.contains(record.ref.page)) continue;
-    if (is_unlisted || record.from.location.is_local() || !withheld.contains(vm->id()))
-      change(*vm, record);
+    const PageNo page = record.ref.page;
+    if (!vm || vm->departing.contains(page)) continue;
+    if (would_drop(*vm, page, record.from.location) &&
+        !ledger_.seems_in_reach({.drops = 1, .leaves_pool = true}))
+      continue;
+    if (record.from.location.in_pool() && on_background_change)
+      on_background_change(vm->id(), page, kind);
+    change(*vm, record);
+    has_changed = true;
   }
-  withheld.clear();
-  if (!due.empty()) co_await index_writer_.durable();
+  if (has_changed) co_await index_writer_.durable();
 }
 
 }  // namespace tierswap

@@ -18,11 +18,12 @@ bool UnrecordedChanges::Change::touches(VmId other_vm, PageRange other) const {
          other.first < pages.end();
 }
 
-UnrecordedChanges::UnrecordedChanges(Machine machine, IndexWriter& index_writer,
-                                     ProgressRecorder& progress)
+UnrecordedChanges::UnrecordedChanges(Machine machine, Index& index, IndexWriter& index_writer,
+                                     Ledger& ledger)
     : loop_(machine.loop),
+      drops_(index.drops()),
       index_writer_(index_writer),
-      progress_(progress),
+      ledger_(ledger),
       slots_(machine.rollback_marker.unrecorded()),
       has_recorded_(machine.loop) {
   for (size_t slot = 0; slot <= kLastSlot; ++slot) {
@@ -47,37 +48,38 @@ void UnrecordedChanges::add(VmId vm, PageRange pages) {
   scope_.spawn(follow(change));
 }
 
-// It goes on if the change's own task is destroyed. Once a change is recorded, so are all before
-// it.
+// It goes on if the change's own task is destroyed. A change without a drop needs fewer nodes, so
+// it may overtake one with a drop.
 Task<> UnrecordedChanges::follow(Change change) {
   if (change.slot == kLastSlot) ++last_slot_users_;
+  const uint64_t number = ++added_;
   {
     const std::scoped_lock lock(mutex_);
-    changes_.push_back(change);
+    changes_.emplace_hint(changes_.end(), number, change);
   }
-  const uint64_t number = recorded_ + changes_.size();
   co_await index_writer_.durable();
-  co_await progress_.record(kNever);
-  for (const std::scoped_lock lock(mutex_); recorded_ < number; ++recorded_) {
-    const size_t slot = changes_.front().slot;
-    changes_.pop_front();
-    if (slot != kLastSlot) free_slots_.push_back(slot);
-    if (slot != kLastSlot || --last_slot_users_ == 0) slots_[slot].pages.count = 0;
+  co_await ledger_.record(kNever, change.vm == kEveryPage.vm
+                                      ? drops_.committed()
+                                      : drops_.last_of(change.vm, change.pages));
+  {
+    const std::scoped_lock lock(mutex_);
+    changes_.erase(number);
   }
+  if (change.slot != kLastSlot) free_slots_.push_back(change.slot);
+  if (change.slot != kLastSlot || --last_slot_users_ == 0) slots_[change.slot].pages.count = 0;
   has_recorded_.notify();
 }
 
 Task<> UnrecordedChanges::await_recorded(VmId vm, PageRange pages) {
-  const auto latest =
-      std::ranges::find_if(std::views::reverse(changes_),
-                           [&](const Change& change) { return change.touches(vm, pages); });
-  const uint64_t number = recorded_ + (changes_.rend() - latest);
-  while (recorded_ < number) co_await has_recorded_.wait();
+  const auto is_in_the_way = [vm, pages, last = added_](const auto& entry) {
+    return entry.first <= last && entry.second.touches(vm, pages);
+  };
+  while (std::ranges::any_of(changes_, is_in_the_way)) co_await has_recorded_.wait();
 }
 
 std::optional<Duration> UnrecordedChanges::longest_wait(VmId vm, PageRange pages) const {
   const std::scoped_lock lock(mutex_);
-  for (const Change& change : changes_) {
+  for (const auto& [number, change] : changes_) {
     if (change.touches(vm, pages)) return loop_.now() - change.added_at;
   }
   return {};

@@ -1,25 +1,23 @@
-// The changes to swap disks that are committed, or about to be, but whose commit no other node has
-// heard of yet. A reboot on an older copy of the disk would undo those unnoticed, so none of them
-// is acknowledged or read. The shard owns this list, and only the shard's loop may use it, except
-// where noted.
+// The changes to swap disks that are committed, or about to be, but do not count yet
+// (lab/spec/ledger.md). A reboot on an older copy of the disk would undo those unnoticed, so none
+// of them is acknowledged or read. The shard owns this list, and only the shard's loop may use it,
+// except where noted.
 //
 // A daemon that restarts serves without asking any other node, so the list is also kept in the
 // rollback marker. If it does not fit there, the last slot stands for every page.
 #pragma once
 
-#include <deque>
+#include <map>
 #include <mutex>
 
-#include "host/pool_client/progress_recorder.h"
+#include "host/ledger/ledger.h"
 
 namespace tierswap {
 
 class UnrecordedChanges {
  public:
-  UnrecordedChanges(Machine machine, IndexWriter& index_writer, ProgressRecorder& progress);
+  UnrecordedChanges(Machine machine, Index& index, IndexWriter& index_writer, Ledger& ledger);
 
-  // See ProgressRecorder.
-  Task<bool> await_reach(Deadline change) { return progress_.await_reach(change); }
   // Call it in the same turn of the loop as the change is appended.
   void add(VmId vm, PageRange pages);
   // Returns once the changes to these pages that were added so far are durable and recorded.
@@ -40,14 +38,15 @@ class UnrecordedChanges {
   Task<> follow(Change change);
 
   Loop& loop_;
+  const DropList& drops_;
   IndexWriter& index_writer_;
-  ProgressRecorder& progress_;
+  Ledger& ledger_;
   RollbackMarker::UnrecordedSlots& slots_;
   std::vector<size_t> free_slots_;
   size_t last_slot_users_ = 0;
-  mutable std::mutex mutex_;    // The loop holds it to change `changes_`.
-  std::deque<Change> changes_;  // In the journal's order.
-  uint64_t recorded_ = 0;       // How many have left its front.
+  mutable std::mutex mutex_;            // The loop holds it to change `changes_`.
+  std::map<uint64_t, Change> changes_;  // Numbered in the journal's order.
+  uint64_t added_ = 0;
   Signal has_recorded_;
   Scope scope_;
 };

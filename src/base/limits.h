@@ -41,4 +41,7 @@ inline constexpr Duration kStallWindow = 1min;
 // Nodes and `tierswap status` warn this long before a certificate expires, as alerts.yml does.
 inline constexpr std::chrono::days kCertificateWarningTime{31};
 
+// Hosts and pool nodes compare hosts' uploads over about this long.
+inline constexpr Duration kUploadFairnessTime = 1s;
+
 }  // namespace tierswap

@@ -45,7 +45,8 @@ Demoter::Demoter(Loop& loop, Index& index, LocalLog& local, const PoolRoom& pool
       promoter_(promoter),
       stats_(stats),
       random_(loop.random()) {
-  local_.no_progress_timer().count_as_progress([&pool_room] { return pool_room.has_slow_call(); });
+  local_.no_progress_timer().count_as_progress(
+      [&pool_room, &uploader] { return pool_room.has_slow_call() || uploader.is_pool_busy(); });
   scope_.spawn(demotion_loop());
 }
 

@@ -62,6 +62,8 @@ class BatchUploader {
 
   // See Departures.
   bool is_blocked() const { return departures_.is_blocked(); }
+  // Whether uploads are waiting for their turns.
+  bool is_pool_busy() const { return uploader_.is_pool_busy(); }
 
   // `demoted_at` is when the youngest record left local NVM. A compaction sets `frees_space`, and
   // may use the pool's reserve. The bytes of one copy are added to `written`, also on a failure,

@@ -29,6 +29,16 @@ constexpr Duration kPoolWriteTimeout = 10s;
 constexpr Duration kMinPatientTimeout = 5s;
 // A refill that is given up has been written for nothing, so it may take this long at least.
 constexpr Duration kMinRefillTimeout = 200ms;
+// One upload in this many may be hedged for being late, with a burst of the second value. When all
+// nodes are slow, more would only add to their load.
+constexpr uint32_t kUploadsPerHedge = 16;
+constexpr uint32_t kMaxHedgeBurst = 4;
+// A request for a permit may take at least this long, since a busy node holds it for up to 150 ms.
+constexpr Duration kMinPermitTimeout = 250ms;
+constexpr RetryPolicy kPermitRetry{.delay = 20ms};
+// The pool counts as busy for this long after a permit was contended. For as long after a node gave
+// none, others are asked first.
+constexpr Duration kBusyPoolMemory = 1s;
 // Enough to get past one dead node and one full node.
 constexpr uint32_t kMaxUploadAttempts = 4;
 // How soon an upload notices that one of its nodes has stopped responding.

@@ -9,10 +9,17 @@
 #include "host/pool_client/tuning.h"
 
 namespace tierswap {
+namespace {
+
+std::unexpected<Error> holder_is_away() {
+  return fail(Code::unreachable, "a holder of the segment does not respond");
+}
+
+}  // namespace
 
 // Shared with the attempts, because one that loses may end after upload() has returned.
 struct Uploader::Upload {
-  explicit Upload(Loop& loop) : changed(loop) {}
+  Upload(Loop& loop, bool frees_space) : frees_space(frees_space), changed(loop) {}
 
   size_t responsive_attempts() const {
     return std::ranges::count_if(under_way, [](const auto& nodes) {
@@ -20,6 +27,7 @@ struct Uploader::Upload {
     });
   }
 
+  const bool frees_space;
   Signal changed;
   uint32_t attempts = 0;
   std::list<std::pair<Link, Link>> under_way;
@@ -28,12 +36,14 @@ struct Uploader::Upload {
 };
 
 Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, bool frees_space) {
-  const auto upload = std::make_shared<Upload>(loop_);
+  const auto upload = std::make_shared<Upload>(loop_, frees_space);
+  if (hedge_debt_ > 0) --hedge_debt_;
   for (Time began; !upload->result && links_.writable().size() >= 2;) {
-    const bool late = loop_.now() >= began + hedge_delay_.get() && links_.writable().size() > 2;
+    const bool late = loop_.now() >= began + hedge_delay_.get() && may_hedge();
     const bool may_try = upload->attempts < tuning::kMaxUploadAttempts &&
                          (frees_space || !room_.reserves_are_owed());
     if (may_try && upload->responsive_attempts() < (late ? 2 : 1)) {
+      if (upload->responsive_attempts() > 0) hedge_debt_ += tuning::kUploadsPerHedge;
       // A name is never tried twice, so a late copy of a failed attempt is plain garbage.
       const Segment segment{.name = {links_.epoch(), next_count_++},
                             .slots = static_cast<uint32_t>(records.size()),
@@ -44,11 +54,12 @@ Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, boo
         put.set_data(encode_segment(links_.slot_key(), segment.name, records));
         put.set_checksum(checksum(put.data()));
       });
-      if (upload->result || links_.writable().size() < 2) {
+      const std::optional<Route> route = co_await await_permit(*upload, put.data().size());
+      if (!route) {
         settle(segment.name);
-        break;
+        continue;
       }
-      scope_.spawn(attempt(upload, segment, std::move(put), frees_space));
+      scope_.spawn(attempt(upload, segment, std::move(put), *route));
       began = loop_.now();
     } else if (upload->responsive_attempts() == 0) {
       if (upload->attempts < tuning::kMaxUploadAttempts)
@@ -65,23 +76,62 @@ Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, boo
   co_return upload->result;
 }
 
-Task<> Uploader::attempt(std::shared_ptr<Upload> upload, Segment segment, pb::PutSegment contents,
-                         bool frees_space) {
-  segment.bytes = contents.data().size();
-  Claim claim = frees_space ? Claim::compaction : Claim::own_room;
-  if (!frees_space && needs_last_resort(segment.bytes)) claim = Claim::last_resort;
-  std::vector<Link> nodes =
-      best_first(segment.bytes, claim, failed_with(upload->result, Code::no_space));
+bool Uploader::may_hedge() const {
+  return links_.writable().size() > 2 && !is_pool_busy() &&
+         hedge_debt_ <= (tuning::kMaxHedgeBurst - 1) * tuning::kUploadsPerHedge;
+}
+
+// Returns nothing if the attempt is no longer wanted, or no longer possible.
+Task<std::optional<Uploader::Route>> Uploader::await_permit(const Upload& upload, uint64_t bytes) {
+  for (;;) {
+    co_await permits_.await_turn();
+    if (upload.result || links_.writable().size() < 2 ||
+        (!upload.frees_space && room_.reserves_are_owed()))
+      co_return std::nullopt;
+    Claim claim = upload.frees_space ? Claim::compaction : Claim::own_room;
+    if (!upload.frees_space && needs_last_resort(bytes)) claim = Claim::last_resort;
+    const std::vector<Link> nodes = choose_nodes(upload, bytes, claim);
+    const Link partner =
+        co_await permits_.request(nodes[0], {nodes.begin() + 1, nodes.end()}, bytes);
+    if (partner) co_return Route{nodes[0], partner, claim};
+  }
+}
+
+// The first node, and then its possible partners. There is a choice only while room is plentiful.
+std::vector<Link> Uploader::choose_nodes(const Upload& upload, uint64_t bytes, Claim claim) {
+  std::vector<Link> nodes = best_first(bytes, claim, failed_with(upload.result, Code::no_space));
   // In a tight pool a compaction goes to the nodes with most reserve left. Otherwise one node's
   // reserve could run out while the space came free on others.
-  if (upload->attempts++ == 0 && frees_space && room_.is_tight()) {
+  if (upload.attempts == 0 && upload.frees_space && room_.is_tight()) {
     std::ranges::sort(nodes, std::greater(), [](const Link& link) {
       return std::pair(link->credit.compaction_room_bytes(), link->id());
     });
   }
+  const auto is_unfit = [&, is_tight = room_.is_tight()](const Link& link) {
+    return is_tight || lateness_of(*link) > 0s ||
+           link->credit.room_bytes() < std::max(nodes[1]->credit.room_bytes() / 2, 2 * bytes);
+  };
+  nodes.erase(std::remove_if(nodes.begin() + 2, nodes.end(), is_unfit), nodes.end());
+  return nodes;
+}
+
+// Requests for permits find a node silent before any upload does. In a busy pool they also find
+// the slow ones, whereas an upload that hangs would keep a healthy partner out too.
+Duration Uploader::lateness_of(const PoolLink& link) const {
+  if (!link.reads.responsive()) return Duration::max();
+  if (is_pool_busy()) return 0s;
+  const Duration awaited = link.uploads > 0 ? loop_.now() - link.awaited_since : 0s;
+  return std::max<Duration>(awaited - hedge_delay_.get(), 0s);
+}
+
+Task<> Uploader::attempt(std::shared_ptr<Upload> upload, Segment segment, pb::PutSegment contents,
+                         Route route) {
+  segment.bytes = contents.data().size();
+  ++upload->attempts;
   if (!upload->under_way.empty()) rare_path<"host: a late upload is hedged">();
-  const auto pair = upload->under_way.emplace(upload->under_way.end(), nodes[0], nodes[1]);
-  const Result<> stored = co_await put(nodes[0], nodes[1], segment, std::move(contents), claim);
+  const auto pair =
+      upload->under_way.emplace(upload->under_way.end(), route.primary, route.partner);
+  const Result<> stored = co_await put(route, segment, std::move(contents));
   upload->under_way.erase(pair);
   upload->changed.notify();
   if (!upload->is_over) {
@@ -93,7 +143,7 @@ Task<> Uploader::attempt(std::shared_ptr<Upload> upload, Segment segment, pb::Pu
   settle(segment.name);
   drop({segment.name});
   // The reply brought the first node's figures, but the second may be the one without room.
-  if (failed_with(stored, Code::no_space)) credit_.note_refusal(*nodes[1], segment.bytes);
+  if (failed_with(stored, Code::no_space)) credit_.note_refusal(*route.partner, segment.bytes);
 }
 
 // A shard that is within its reservation finds no room if the pool has lost a node, or if another
@@ -109,10 +159,10 @@ bool Uploader::needs_last_resort(uint64_t bytes) const {
          std::ranges::count_if(links_.writable(), has_room) < 2;
 }
 
-// Nodes that are late come last, and before them those without room. A segment needs two nodes, so
-// room beyond what all the others have could never be used. A node that comes near that is part of
-// every pair. Next come nodes with credit, then idle ones, and then a draw weighted by their unused
-// credit.
+// Nodes that are late come last, before them those without room, and before those the ones that
+// have just been too busy. A segment needs two nodes, so room beyond what all the others have could
+// never be used. A node that comes near that is part of every pair. Next come nodes with credit,
+// then idle ones, and then a draw weighted by their unused credit.
 //
 // After a refusal, nodes without room come last of all. A late node may be healthy, and only be
 // waiting for a partner that hangs.
@@ -122,7 +172,7 @@ std::vector<Link> Uploader::best_first(uint64_t bytes, Claim claim, bool was_ref
     return claim == Claim::last_resort ? credit.last_resort_room_bytes() : credit.room_bytes();
   };
   const uint64_t space = round_up(bytes, room_.block_bytes());
-  std::multimap<std::tuple<bool, Duration, bool, bool, bool, uint32_t, double>, Link> ranked;
+  std::multimap<std::tuple<bool, Duration, bool, Time, bool, bool, uint32_t, double>, Link> ranked;
   uint64_t all_room = 0;
   for (const Link& link : links_.writable()) all_room += room_on(link);
   for (const Link& link : links_.writable()) {
@@ -131,20 +181,20 @@ std::vector<Link> Uploader::best_first(uint64_t bytes, Claim claim, bool was_ref
     const double draw =
         static_cast<double>(loop_.random() % 1024) / static_cast<double>(unused + 1);
     const bool roomiest = 5 * room_on(link) > 2 * all_room;
-    const Duration awaited = link->uploads > 0 ? loop_.now() - link->awaited_since : 0s;
-    const Duration late = std::max<Duration>(awaited - hedge_delay_.get(), 0s);
+    const Duration late = lateness_of(*link);
     const bool is_full = room_on(link) < space;
-    ranked.emplace(std::tuple(was_refused && is_full, late, is_full, !roomiest, unused < bytes,
-                              link->uploads, draw),
-                   link);
+    ranked.emplace(
+        std::tuple(was_refused && is_full, late, is_full, permits_.last_failure_on(link->id()),
+                   !roomiest, unused < bytes, link->uploads, draw),
+        link);
   }
   std::vector<Link> nodes;
   for (const auto& [rank, link] : ranked) nodes.push_back(link);
   return nodes;
 }
 
-Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, pb::PutSegment contents,
-                             Claim claim) {
+Task<Result<>> Uploader::put(Route route, Segment& segment, pb::PutSegment contents) {
+  const auto& [primary, partner, claim] = route;
   segment.holders = {primary->id(), partner->id()};
   pb::Request request;
   auto& put = *request.mutable_put_segment() = std::move(contents);
@@ -189,9 +239,12 @@ Task<Result<Serial>> Uploader::refill(const Segment& segment, pb::RefillSegment 
   for (const Link& link : links_.writable()) {
     if (std::ranges::count(segment.holders, link->id()) > 0) nodes.push_back(link);
   }
-  if (nodes.size() < 2)
-    co_return fail(Code::unreachable, "a holder of the segment does not respond");
+  if (nodes.size() < 2) co_return holder_is_away();
   const size_t first = loop_.random() % 2;
+  do {
+    co_await permits_.await_turn();
+    if (!nodes[0]->takes_writes() || !nodes[1]->takes_writes()) co_return holder_is_away();
+  } while (!co_await permits_.request(nodes[first], {nodes[1 - first]}, refill.data().size()));
   const Serial generation{links_.epoch(), (next_count_ += 2) - 1};
   *refill.mutable_name() = encode(segment.name);
   *refill.mutable_generation() = encode(generation);

@@ -1,13 +1,15 @@
 // Puts new segments on two pool nodes, refills them there, and has the nodes drop those that are no
 // longer wanted.
 //
-// Uploads are hedged: when an attempt is late, a second one starts on other nodes, and the first to
-// succeed counts. So a dead node costs only the hedge delay, and a slow node's work is not wasted.
-// The uploader belongs to the shard's loop.
+// Nothing is sent before its first node has given a permit, for which an upload waits however long
+// the pool is busy. Otherwise uploads are hedged, within a budget: when an attempt is late, a
+// second one starts on other nodes, and the first to succeed counts. The uploader belongs to the
+// shard's loop.
 #pragma once
 
 #include "host/index/segment_table.h"
 #include "host/pool_client/credit_manager.h"
+#include "host/pool_client/permit_requester.h"
 #include "host/pool_client/pool_room.h"
 #include "host/pool_client/tuning.h"
 #include "io/adaptive_timeout.h"
@@ -28,6 +30,7 @@ class Uploader {
   bool is_settled(Serial name) const { return !unsettled_.contains(name); }
   // Every name below this one is settled.
   Serial horizon() const;
+  bool is_pool_busy() const { return permits_.is_pool_busy(); }
 
   // Sends a refill to two nodes that hold the segment, and returns its new generation. After a
   // failure either node may have either generation. `refill` needs its base, ranges and data.
@@ -40,13 +43,21 @@ class Uploader {
  private:
   struct Upload;
   enum class Claim : uint8_t { own_room, compaction, last_resort };
+  struct Route {
+    Link primary;
+    Link partner;
+    Claim claim{};
+  };
 
+  bool may_hedge() const;
+  Task<std::optional<Route>> await_permit(const Upload& upload, uint64_t bytes);
+  std::vector<Link> choose_nodes(const Upload& upload, uint64_t bytes, Claim claim);
+  Duration lateness_of(const PoolLink& link) const;
   Task<> attempt(std::shared_ptr<Upload> upload, Segment segment, pb::PutSegment contents,
-                 bool frees_space);
+                 Route route);
   bool needs_last_resort(uint64_t bytes) const;
   std::vector<Link> best_first(uint64_t bytes, Claim claim, bool was_refused);
-  Task<Result<>> put(Link primary, Link partner, Segment& segment, pb::PutSegment contents,
-                     Claim claim);
+  Task<Result<>> put(Route route, Segment& segment, pb::PutSegment contents);
   Task<> drop_on(Link link, pb::Request request);
 
   Loop& loop_;
@@ -54,6 +65,8 @@ class Uploader {
   CreditManager& credit_;
   PoolRoom& room_;
   const SegmentTable& segments_;
+  PermitRequester permits_{loop_, links_};
+  uint32_t hedge_debt_ = 0;  // The uploads that have yet to pay for recent hedges.
   uint64_t next_count_ = 0;
   std::set<Serial> unsettled_;
   AdaptiveTimeout hedge_delay_{tuning::kMinPoolWriteHedgeDelay, tuning::kPoolWriteTimeout};

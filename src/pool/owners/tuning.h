@@ -28,4 +28,17 @@ constexpr Duration kAbandonedDraftTime = 20s;
 // puts.
 constexpr size_t kRetiredSegmentsPerCommit = 1024;
 
+// ---- Upload permits ----
+
+// Two nodes may have as much on its way to them as they have lately stored in this time, which is
+// therefore about how long a ping or a catalog waits behind uploads.
+constexpr Duration kUploadWindowTime = 50ms;
+// A node's windows add up to at least this, so that slow syncs or a long round trip do not close
+// them. An empty window takes one upload of any size.
+constexpr uint64_t kMinUploadWindowBytes = 1 * kMiB;
+// After about this long a host is told to ask again, so that it can try another node.
+constexpr Duration kPermitWait = 100ms;
+// A host that has died, or no longer needs its permit, holds up a window for this long.
+constexpr Duration kPermitLifetime = 1s;
+
 }  // namespace tierswap::tuning

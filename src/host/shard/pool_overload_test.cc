@@ -1,0 +1,169 @@
+// Many hosts overflow at once into a pool that cannot take what they offer.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "host/shard/shard.h"
+#include "pool/manager/test_pool.h"
+
+namespace tierswap {
+namespace {
+
+constexpr uint32_t kHosts = 32;
+constexpr uint32_t kPoolNodes = 4;
+constexpr uint64_t kHostNvmBytes = 16 * kMiB;
+constexpr uint64_t kNodeBytesPerSecond = 16 * kMiB;
+// Every page goes to two nodes.
+constexpr double kPoolPagesPerSecond = kPoolNodes * kNodeBytesPerSecond / 2.0 / kMaxRecordBytes;
+
+// One guest, which writes new pages.
+struct FloodedHost {
+  static constexpr uint32_t kBatchPages = 16;
+
+  FloodedHost(sim::World& world, uint32_t number)
+      : world(world),
+        computer(world, host_name(number), kHostNvmBytes),
+        shard(
+            computer.machine(),
+            {.cluster = "test", .owner = OwnerId{number}, .secret = "secret", .overbook = 4},
+            {[this](const VmBackends& opened) { vm.emplace(opened.memory); }, [](SwapSpace&) {}}) {
+    EXPECT_TRUE(world.run(shard.start()));
+    pb::VmSpec spec;
+    spec.set_name(fmt::format("vm{}", number));
+    spec.set_size_bytes(48 * kMiB);
+    spec.set_quota_bytes(48 * kMiB);
+    spec.set_is_memory(true);
+    EXPECT_TRUE(world.run(shard.add_vm(spec)));
+  }
+  ~FloodedHost() { computer.kill(); }
+
+  Task<> write_batch() {
+    BatchWriter& writer = vm->batches;  // NOLINT(*-optional-access)
+    std::vector<SealedPage> pages;
+    while (pages.size() < kBatchPages) pages.push_back(writer.seal(next_page++, dense, 0));
+    const Time began = world.now();
+    for (std::span<const SealedPage> rest = pages; !rest.empty();) {
+      const Result<size_t> stored = co_await writer.swap_out(rest, began + 10s);
+      refused += stored ? 0 : 1;
+      done += stored.value_or(0);
+      rest = rest.subspan(stored.value_or(rest.size()));
+    }
+  }
+
+  Task<> flood(double pages_per_second) {
+    for (;;) {
+      waiting_since = world.now();
+      co_await write_batch();
+      longest_wait = std::max(longest_wait, world.now() - waiting_since);
+      co_await world.loop.sleep(std::chrono::round<Duration>(kBatchPages * 1s / pages_per_second));
+    }
+  }
+
+  sim::World& world;
+  sim::Computer computer;
+  std::optional<MemoryBackend> vm;
+  Shard shard;
+  const PackedPage dense{TestOwner::contents(1, kPageSize)};
+  PageNo next_page = 0;
+  uint64_t done = 0;
+  uint64_t refused = 0;
+  Time waiting_since;
+  Duration longest_wait{};
+  Scope guest;
+};
+
+class OverloadedPool : public testing::Test {
+ protected:
+  // Every host starts with local NVM nearly full.
+  OverloadedPool() {
+    while (hosts.size() < kHosts) {
+      FloodedHost& host = hosts.emplace_back(world, hosts.size());
+      while (host.done * kPageSize < kHostNvmBytes * 7 / 10) world.run(host.write_batch());
+    }
+  }
+
+  sim::Computer& node(uint32_t number) { return pool.nodes[number].computer; }
+  // A node takes in its messages one after another, as when its cores are the limit.
+  void limit_intake() {
+    for (auto& it : pool.nodes) it.computer.port.receiving.bytes_per_second = kNodeBytesPerSecond;
+  }
+
+  // Returns once the hosts' spare room has been used up.
+  void flood(double times_what_the_pool_takes) {
+    for (FloodedHost& host : hosts)
+      host.guest.spawn(host.flood(times_what_the_pool_takes * kPoolPagesPerSecond / kHosts));
+    world.run_for(2s);
+    for (FloodedHost& host : hosts) host.done = 0;
+    began_ = world.now();
+  }
+
+  void expect_fair_service(double min_share_of_best) {
+    uint64_t done = 0;
+    uint64_t refused = 0;
+    Duration longest_wait{};
+    for (const FloodedHost& host : hosts) {
+      done += host.done;
+      refused += host.refused;
+      longest_wait = std::max({longest_wait, host.longest_wait, world.now() - host.waiting_since});
+    }
+    const auto [least, most] = std::ranges::minmax_element(hosts, {}, &FloodedHost::done);
+    const double share =
+        static_cast<double>(done) / seconds(world.now() - began_) / kPoolPagesPerSecond;
+    RecordProperty("figures", fmt::format("{:.2f} of the best, {} to {} pages a host, {:.2f} s",
+                                          share, least->done, most->done, seconds(longest_wait)));
+    EXPECT_GE(share, min_share_of_best);
+    EXPECT_GE(least->done, most->done * 3 / 4);
+    EXPECT_EQ(refused, 0);
+    EXPECT_LT(seconds(longest_wait), 1);
+  }
+
+  TestPool pool{kPoolNodes, 1 * kGiB};
+  sim::World& world = pool.world;
+  std::deque<FloodedHost> hosts;
+
+ private:
+  Time began_;
+};
+
+TEST_F(OverloadedPool, KeepsNineTenthsOfItsBestAtTenTimesWhatItsNodesTakeIn) {
+  limit_intake();
+  flood(10);
+  world.run_for(6s);
+  expect_fair_service(0.9);
+}
+
+TEST_F(OverloadedPool, KeepsNineTenthsOfItsBestAtTenTimesWhatItsDisksTake) {
+  for (auto& it : pool.nodes) it.computer.disk.writing.bytes_per_second = kNodeBytesPerSecond;
+  flood(10);
+  world.run_for(6s);
+  expect_fair_service(0.9);
+}
+
+// In these, the three other nodes could do three quarters of the best.
+TEST_F(OverloadedPool, CarriesOnWhenANodeLosesPower) {
+  limit_intake();
+  flood(10);
+  node(1).lose_power();
+  world.run_for(6s);
+  expect_fair_service(0.6);
+}
+
+TEST_F(OverloadedPool, CarriesOnWhenANodeIsPaused) {
+  limit_intake();
+  flood(10);
+  node(1).process.pause();
+  world.run_for(3s);
+  node(1).process.resume();
+  world.run_for(3s);
+  expect_fair_service(0.6);
+}
+
+TEST_F(OverloadedPool, CarriesOnWhenANodesDiskTurnsSlow) {
+  limit_intake();
+  flood(10);
+  node(1).disk.writing.bytes_per_second = kNodeBytesPerSecond / 10;
+  world.run_for(6s);
+  expect_fair_service(0.6);
+}
+
+}  // namespace
+}  // namespace tierswap

@@ -1,0 +1,67 @@
+// Grants hosts their turns to send segments and refills through this node. So uploads queue on the
+// hosts, where they delay nobody, and not in this node's sockets, where pings and catalogs would
+// wait behind them. The manager owns it, on the node's loop.
+//
+// Each partner has a window of its own, so a slow one holds up only the uploads that go to it. A
+// window is what that pair has lately stored in `kUploadWindowTime`, but no less than a minimum.
+// The host that has lately uploaded least goes first.
+//
+// Permits only pace. A put without one is taken too, and nothing about them is journalled.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "base/fading_sum.h"
+#include "base/ids.h"
+#include "base/limits.h"
+#include "base/task.h"
+#include "format/messages.pb.h"
+#include "io/loop.h"
+#include "pool/owners/tuning.h"
+
+namespace tierswap {
+
+class UploadPermits {
+ public:
+  // `partners` returns the nodes that a put could be relayed to now.
+  UploadPermits(Loop& loop, std::function<std::vector<PoolNodeId>()> partners)
+      : loop_(loop), partners_(std::move(partners)) {}
+
+  // Returns on the owner's turn, or without a permit after about `kPermitWait`.
+  Task<pb::Reply> answer(pb::Request request);
+  // For any request that has come from its owner. A put or a refill takes up room in its window
+  // until the result is called.
+  Callback use(const pb::Request& request);
+
+ private:
+  struct Permit {
+    OwnerId owner{};
+    uint64_t bytes = 0;
+    Time lapses_at;  // Never, once its put has arrived.
+  };
+  struct Window {
+    std::list<Permit> permits;
+    FadingSum stored{tuning::kUploadWindowTime};
+  };
+  struct Waiter {
+    OwnerId owner{};
+    uint64_t bytes = 0;
+    std::vector<PoolNodeId> partners;
+    FadingSum uploaded{kUploadFairnessTime};
+    Promise<std::optional<PoolNodeId>> answer;
+  };
+
+  void grant_all_that_fit();
+  bool has_room(Window& window, uint64_t bytes, uint64_t min_window_bytes) const;
+  bool is_used_by_others(OwnerId owner) const;
+  FadingSum& granted_to(OwnerId owner);
+
+  Loop& loop_;
+  std::function<std::vector<PoolNodeId>()> partners_;
+  std::map<PoolNodeId, Window> windows_;
+  std::list<Waiter*> waiters_;  // In the order of their turns.
+  std::map<OwnerId, FadingSum> granted_;
+};
+
+}  // namespace tierswap

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/deferred.h"
 #include "base/rare_path.h"
 #include "io/windowed_counter.h"
 #include "pool/manager/dispatcher.h"
@@ -10,6 +11,7 @@
 #include "pool/manager/tuning.h"
 #include "pool/membership/silence_log.h"
 #include "pool/owners/retired_hosts.h"
+#include "pool/owners/upload_permits.h"
 #include "pool/recovery/catalog_repair.h"
 #include "pool/recovery/counter_import.h"
 #include "pool/recovery/roll_call.h"
@@ -72,6 +74,7 @@ struct Manager {
                           scrub),
         catalog_forwarder(journal, catalogs, membership, peers, pairings, third_record),
         borrowing(state, store, grants, peers),
+        permits(loop, [this] { return peers.reachable(); }),
         host_relay(store, membership, peers, witnesses, replicas, segment_forwarder,
                    catalog_forwarder),
         owner_dispatcher(journal, state, store, fences, grants, membership, host_counters, catch_up,
@@ -183,6 +186,7 @@ struct Manager {
   SegmentForwarder segment_forwarder;
   CatalogForwarder catalog_forwarder;
   Borrowing borrowing;
+  UploadPermits permits;
   HostRelay host_relay;
   OwnerDispatcher owner_dispatcher;
   PeerDispatcher peer_dispatcher;
@@ -366,6 +370,12 @@ Task<Result<>> PoolNode::start() {
 Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request) {
   if (const auto& about_keys = parts_->options.answer_about_keys) {
     if (std::optional<pb::Reply> reply = about_keys(caller, request)) co_return std::move(*reply);
+  }
+  std::optional<Deferred<Callback>> in_window;
+  if (parts_->has_started && caller == host_name(OwnerId{request.owner()})) {
+    UploadPermits& permits = parts_->manager->permits;
+    if (request.has_upload_permit()) co_return co_await permits.answer(std::move(request));
+    in_window.emplace(permits.use(request));
   }
   // Many of these in one commit would outgrow the log, however little of them is kept. They wait
   // before any check, as if they had arrived later.

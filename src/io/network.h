@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "base/units.h"
+#include "io/loop.h"
 
 namespace tierswap {
 
@@ -40,6 +41,15 @@ class Connection {
   virtual void send(Bytes message) = 0;
   // The same, but the message is encoded on the connection's own thread, if it has one.
   virtual void encode_and_send(std::move_only_function<Bytes()> encode) { send(encode()); }
+
+  // If it has a thread of its own: that thread's loop, and the connection as that loop may use it,
+  // in place of start() and send() here. It lasts through what is posted there until this one is
+  // destroyed.
+  struct OnThread {
+    Loop& loop;
+    Connection& connection;
+  };
+  virtual std::optional<OnThread> on_own_thread() { return {}; }
 };
 
 // A connection for short messages that needs no loop. Any thread may use it, but one at a time.

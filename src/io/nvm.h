@@ -1,5 +1,5 @@
 // The interface to persistent storage: a fixed range of bytes that reads as zeros when new. Only
-// the node's loop calls it, except for read_here() and read_here_uncached().
+// the node's loop calls it, except for read_here(), read_here_uncached() and reader_for().
 #pragma once
 
 #include <span>
@@ -7,10 +7,18 @@
 
 #include "base/future.h"
 #include "base/result.h"
+#include "base/task.h"
 #include "base/units.h"
 #include "io/loop.h"
 
 namespace tierswap {
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+
+  bool operator==(const ByteRange&) const = default;
+};
 
 // The offset and the length are whole sectors.
 struct NvmWrite {
@@ -28,6 +36,11 @@ struct NvmRead {
 
 class Nvm {
  public:
+  enum class Cache : uint8_t { may_answer, bypassed };  // The kernel's.
+  using Reader = std::function<Future<Result<Bytes>>(ByteRange, Cache)>;
+  // Copying more than this would delay the page faults on a loop.
+  static constexpr uint64_t kMaxShortReadBytes = 32 * kKiB;
+
   virtual ~Nvm() = default;
 
   virtual uint64_t size() const = 0;
@@ -47,6 +60,13 @@ class Nvm {
   virtual Future<Result<Bytes>> read_uncached(uint64_t offset, uint64_t length) {
     return read(offset, length);
   }
+
+  // The ranges, end to end. However many they are, the loop copies only a short read's worth.
+  virtual Task<Result<Bytes>> read_ranges(std::vector<ByteRange> ranges, Cache cache);
+
+  // For the short reads of another loop of this process, which calls this and owns the result. It
+  // never blocks that loop, and may fail where read() would not.
+  virtual Reader reader_for(Loop& loop);
 
   // Reads on the caller's thread, which may be any. The reads are issued together, and the call
   // takes about as long as one of them. It leaves out those that fail or would make it take longer.
@@ -68,6 +88,13 @@ class Nvm {
   virtual Future<Result<>> persist_shared(std::shared_ptr<const std::vector<NvmWrite>> writes) {
     return persist(*std::exchange(writes, nullptr));
   }
+
+ private:
+  Future<Result<Bytes>> read_range(ByteRange range, Cache cache);
 };
+
+// The ranges, end to end, with a read for each.
+Task<Result<Bytes>> read_each(const Nvm::Reader& reader, std::span<const ByteRange> ranges,
+                              Nvm::Cache cache);
 
 }  // namespace tierswap

@@ -65,5 +65,9 @@ constexpr uint64_t kMaxRequestsPerCaller = 4096;
 constexpr uint64_t kMaxRequestBytesPerCaller = 4 * kMaxMessageBytes;
 // A connection that was silent for a whole interval is closed. A live peer pings within it.
 constexpr Duration kIdleConnectionSweepInterval = 30s;
+// While it answers for the server's loop, a connection's thread asks after that loop this often.
+constexpr Duration kLoopProbeInterval = 50ms;
+// It stops answering pings once the loop has not run for this long, so that callers fail over.
+constexpr Duration kLoopHangsAfter = 500ms;
 
 }  // namespace tierswap::tuning

@@ -12,7 +12,7 @@
 namespace tierswap {
 
 struct IoThreads::Thread {
-  explicit Thread(std::shared_ptr<TlsKeys> keys) : keys(std::move(keys)) {
+  Thread(std::shared_ptr<TlsKeys> keys, Traffic traffic) : keys(std::move(keys)), traffic(traffic) {
     const std::scoped_lock lock(all_mutex);
     all.insert(this);
   }
@@ -26,9 +26,10 @@ struct IoThreads::Thread {
   static inline std::set<const Thread*> all;
 
   std::shared_ptr<TlsKeys> keys;
+  const Traffic traffic;
   LinuxLoop loop;
   std::jthread thread{[this] {
-    ::pthread_setname_np(::pthread_self(), "bulk");
+    ::pthread_setname_np(::pthread_self(), traffic == Traffic::bulk ? "bulk" : "urgent");
     loop.run();
   }};
 };
@@ -82,6 +83,8 @@ class IoThreads::Proxy final : public Connection {
     on_thread([encode = std::move(encode)](TlsConnection& real) mutable { real.send(encode()); });
   }
 
+  std::optional<OnThread> on_own_thread() override { return OnThread{thread_->loop, *real_}; }
+
  private:
   struct Inbox {
     void deliver(Bytes message) {
@@ -126,12 +129,13 @@ class IoThreads::Proxy final : public Connection {
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>(this);
 };
 
-Result<IoThreads> IoThreads::start(LinuxLoop& loop, const TlsFiles& files, size_t count) {
+Result<IoThreads> IoThreads::start(LinuxLoop& loop, const TlsFiles& files, Traffic traffic,
+                                   size_t count) {
   IoThreads started(loop);
   while (started.threads_.size() < count) {
     auto keys = TlsKeys::load(files, make_tls_context);
     if (!keys) return fail(keys);
-    started.threads_.push_back(std::make_shared<Thread>(std::move(*keys)));
+    started.threads_.push_back(std::make_shared<Thread>(std::move(*keys), traffic));
   }
   return started;
 }

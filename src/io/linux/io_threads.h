@@ -1,5 +1,5 @@
-// Threads that encrypt, send, receive and decrypt for a loop's bulk connections, so that a page
-// fault on the loop never waits behind those bytes. Each connection stays on one thread, which
+// Threads that encrypt, send, receive and decrypt for a loop's connections of one kind of traffic,
+// so that a page fault never waits behind bulk data. Each connection stays on one thread, which
 // passes whole messages to and from the loop in order. The threads sleep while nothing is sent.
 //
 // Only the loop may call this and its connections, and the loop must outlive them.
@@ -12,7 +12,8 @@ namespace tierswap {
 class IoThreads {
  public:
   // Each thread follows the key files for itself, to learn of revocations.
-  static Result<IoThreads> start(LinuxLoop& loop, const TlsFiles& files, size_t count);
+  static Result<IoThreads> start(LinuxLoop& loop, const TlsFiles& files, Traffic traffic,
+                                 size_t count);
 
   // Of all I/O threads of this process; see LinuxLoop::longest_turn(). Any thread may ask.
   static Duration longest_turn();

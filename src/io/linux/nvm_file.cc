@@ -62,8 +62,8 @@ class NvmFile final : public Nvm {
       });
     } else if (std::optional<Bytes> cached = read_cached(offset, length)) {
       answer(loop_, promise, std::move(*cached), options_.read_latency);
-    } else if (ring_ && length <= tuning::kMaxInlineReadBytes) {
-      read_by_ring(offset, length, promise);
+    } else if (ring_ && length <= kMaxShortReadBytes) {
+      read_by_ring(loop_, *ring_, {offset, length}, promise);
     } else {
       readers_.run([=, this] {
         return answering(promise, read_blocking(offset, length), options_.read_latency);
@@ -79,6 +79,44 @@ class NvmFile final : public Nvm {
       return answering(promise, read_past_cache(offset, length), options_.read_latency);
     });
     return promise.future();
+  }
+
+  Task<Result<Bytes>> read_ranges(std::vector<ByteRange> ranges, Cache cache) override {
+    uint64_t length = 0;
+    bool has_all = true;
+    for (const ByteRange range : ranges) {
+      length += range.length;
+      has_all &= holds(range.offset, range.length) && !lacks(range.offset, range.length);
+    }
+    if (length <= kMaxShortReadBytes || !has_all)
+      co_return co_await Nvm::read_ranges(std::move(ranges), cache);
+    const Promise<Result<Bytes>> promise;
+    readers_.run([=, this] {
+      return answering(promise, gather_blocking(ranges, length, cache), options_.read_latency);
+    });
+    co_return co_await promise.future();
+  }
+
+  Reader reader_for(Loop& other) override {
+    auto& loop = dynamic_cast<LinuxLoop&>(other);
+    const auto ring_for = [&](const Fd& file) -> std::shared_ptr<ReadRing> {
+      return options_.io_uring ? ReadRing::make(loop, file.get()) : nullptr;
+    };
+    return [this, &loop, buffered = ring_for(file_), uncached = ring_for(uncached_)](
+               ByteRange range, Cache cache) {
+      const auto [offset, length] = range;
+      const bool may_use_cache = cache == Cache::may_answer;
+      const Promise<Result<Bytes>> promise;
+      if (auto cached = may_use_cache ? read_cached(offset, length) : std::nullopt) {
+        answer(loop, promise, std::move(*cached), options_.read_latency);
+      } else if (const auto& ring = may_use_cache ? buffered : uncached) {
+        read_by_ring(loop, *ring, {offset, length, may_use_cache ? kSectorSize : kPageSize},
+                     promise);
+      } else {
+        promise.set(fail(Code::io, "without io_uring, this read would block"));
+      }
+      return promise.future();
+    };
   }
 
   void read_here(std::span<NvmRead> reads, Callback meanwhile) override {
@@ -193,7 +231,7 @@ class NvmFile final : public Nvm {
   }
 
   std::optional<Bytes> read_cached(uint64_t offset, uint64_t length) const {
-    if (options_.direct || length > tuning::kMaxInlineReadBytes) return std::nullopt;
+    if (options_.direct || length > kMaxShortReadBytes) return std::nullopt;
     Bytes bytes(length, '\0');
     const iovec into{bytes.data(), length};
     const ssize_t got = ::preadv2(file_.get(), &into, 1, static_cast<off_t>(offset), RWF_NOWAIT);
@@ -201,10 +239,11 @@ class NvmFile final : public Nvm {
     return bytes;
   }
 
-  void read_by_ring(uint64_t offset, uint64_t length, const Promise<Result<Bytes>>& promise) {
-    const auto sectors = std::make_shared<SectorBuffer>(offset, length);
-    ring_->read(sectors->offset(), sectors->all(), [=, this](int error) {
-      answer(loop_, promise, contents(*sectors, error), options_.read_latency);
+  void read_by_ring(Loop& loop, ReadRing& ring, SectorBuffer buffer,
+                    const Promise<Result<Bytes>>& promise) const {
+    const auto sectors = std::make_shared<SectorBuffer>(std::move(buffer));
+    ring.read(sectors->offset(), sectors->all(), [=, this, &loop](int error) {
+      answer(loop, promise, contents(*sectors, error), options_.read_latency);
     });
   }
 
@@ -215,6 +254,23 @@ class NvmFile final : public Nvm {
     }
     Bytes bytes(length, '\0');
     if (const int error = read_fully(file_.get(), offset, bytes)) return failed("read", error);
+    return bytes;
+  }
+
+  Result<Bytes> gather_blocking(std::span<const ByteRange> ranges, uint64_t length,
+                                Cache cache) const {
+    Bytes bytes(length, '\0');
+    std::span<char> rest = bytes;
+    for (const auto [offset, count] : ranges) {
+      if (cache == Cache::bypassed || options_.direct) {
+        const Result<Bytes> part = read_past_cache(offset, count);
+        if (!part) return part;
+        std::ranges::copy(*part, rest.begin());
+      } else if (const int error = read_fully(file_.get(), offset, rest.first(count))) {
+        return failed("read", error);
+      }
+      rest = rest.subspan(count);
+    }
     return bytes;
   }
 

@@ -48,21 +48,28 @@ void prioritize(TlsStream& stream) {
                sizeof priority);
 }
 
+struct Threads {
+  IoThreads bulk;
+  std::optional<IoThreads> urgent;  // Only for the connections that are accepted.
+};
+
 Connected node_connection(Result<TlsStream> stream, std::shared_ptr<TlsKeys> keys,
-                          IoThreads& threads) {
+                          Threads& threads) {
   if (!stream) return fail(stream);
   if (const Result<> shared = check_protocol(stream->session()); !shared) return fail(shared);
   if (!is_bulk(stream->session())) {
     prioritize(*stream);
-  } else if (!threads.empty()) {
-    return threads.adopt(std::move(*stream), *keys);
+    if (threads.urgent && !threads.urgent->empty())
+      return threads.urgent->adopt(std::move(*stream), *keys);
+  } else if (!threads.bulk.empty()) {
+    return threads.bulk.adopt(std::move(*stream), *keys);
   }
   return make_tls_connection(std::move(*stream), Framing::messages, std::move(keys));
 }
 
 class TlsListener final : public Listener {
  public:
-  TlsListener(LinuxLoop& loop, std::shared_ptr<TlsKeys> keys, IoThreads threads, Fd socket,
+  TlsListener(LinuxLoop& loop, std::shared_ptr<TlsKeys> keys, Threads threads, Fd socket,
               Tcp protocol, Network::Acceptor acceptor, Network::Acceptor accept_http)
       : loop_(loop),
         keys_(std::move(keys)),
@@ -117,7 +124,7 @@ class TlsListener final : public Listener {
 
   LinuxLoop& loop_;
   std::shared_ptr<TlsKeys> keys_;
-  IoThreads threads_;
+  Threads threads_;
   Tcp protocol_;
   std::shared_ptr<Network::Acceptor>
       acceptor_;  // Its expiry tells a handshake that the listener is gone.
@@ -130,8 +137,7 @@ class TlsListener final : public Listener {
 
 class TlsNetwork final : public Network {
  public:
-  TlsNetwork(LinuxLoop& loop, std::shared_ptr<TlsKeys> keys, IoThreads threads,
-             Acceptor accept_http)
+  TlsNetwork(LinuxLoop& loop, std::shared_ptr<TlsKeys> keys, Threads threads, Acceptor accept_http)
       : loop_(loop),
         keys_(std::move(keys)),
         threads_(std::move(threads)),
@@ -155,7 +161,7 @@ class TlsNetwork final : public Network {
   Future<Connected> connect(const std::string& address, Traffic traffic) override {
     const Promise<Connected> promise;
     auto answer = [promise, address, keys = keys_,
-                   threads = threads_](Result<TlsStream> stream) mutable {
+                   threads = Threads{threads_.bulk}](Result<TlsStream> stream) mutable {
       Connected connected = node_connection(std::move(stream), keys, threads);
       if (!connected) connected.error().message.insert(0, "cannot reach " + address + ": ");
       promise.set(std::move(connected));
@@ -188,7 +194,7 @@ class TlsNetwork final : public Network {
 
   LinuxLoop& loop_;
   std::shared_ptr<TlsKeys> keys_;
-  IoThreads threads_;
+  Threads threads_;
   Acceptor accept_http_;
 };
 
@@ -203,9 +209,12 @@ Result<std::unique_ptr<Network>> make_tls_network(LinuxLoop& loop, const TlsFile
         return context;
       });
   if (!keys) return fail(keys);
-  auto threads = IoThreads::start(loop, files, options.io_threads);
-  if (!threads) return fail(threads);
-  return std::make_unique<TlsNetwork>(loop, std::move(*keys), std::move(*threads),
+  const size_t urgent_count = options.io_threads / tuning::kIoThreadsPerUrgentOne;
+  auto bulk = IoThreads::start(loop, files, Traffic::bulk, options.io_threads - urgent_count);
+  if (!bulk) return fail(bulk);
+  auto urgent = IoThreads::start(loop, files, Traffic::urgent, urgent_count);
+  if (!urgent) return fail(urgent);
+  return std::make_unique<TlsNetwork>(loop, std::move(*keys), Threads{*bulk, *urgent},
                                       std::move(options.accept_http));
 }
 

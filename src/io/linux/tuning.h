@@ -46,13 +46,11 @@ constexpr double kMinCoresForBusyPoll = 4;
 constexpr double kMinIdleShareForBusyPoll = 0.2;
 // ---- The NVM file.
 
-// Longer reads go to a thread, because copying them would delay the page faults on the loop.
-constexpr uint64_t kMaxInlineReadBytes = 32 * kKiB;
 // A run of writes that is this long is sent to the device at once, and not only by the sync.
 constexpr uint64_t kMinEarlyWritebackBytes = 256 * kKiB;
 // A thread waits out a shorter added latency by spinning, since sleeping would take longer.
 constexpr Duration kMaxLatencySpin = 60us;
-// How many of those longer reads can run at once.
+// How many long reads can run at once.
 constexpr size_t kNvmReaderThreads = 4;
 // The short reads that io_uring has in flight. Further ones wait in a queue.
 constexpr unsigned kReadRingEntries = 128;
@@ -81,6 +79,8 @@ constexpr uint64_t kMaxUnsentBytesPerConnection = 2 * kMaxMessageBytes;
 // A message's buffer is at most this many times what has arrived of it. A smaller factor copies
 // more; a larger one lets a peer claim more memory with a few bytes.
 constexpr uint64_t kReceiveBufferGrowthFactor = 16;
+// A pool node's reads take about half as much time as its segments do, at their peaks.
+constexpr size_t kIoThreadsPerUrgentOne = 3;
 // An I/O thread stops reading a connection while the loop has this much of it still to take. Each
 // message counts as somewhat longer than it is, for the callback that carries it.
 constexpr uint64_t kMaxUndeliveredBytes = 4 * kMiB;

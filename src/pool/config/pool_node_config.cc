@@ -5,8 +5,8 @@ namespace tierswap {
 Settings settings_of(PoolNodeConfig& config) {
   return node_settings(config) +
          Settings{{"threads", &config.threads,
-                   "One serves reads and keeps the metadata, and the others send and receive "
-                   "segments. 0: one more than half of the cores, and at most 9."}} +
+                   "One keeps the metadata. A third of the others serve reads, and the rest "
+                   "segments. 0: one more than three quarters of the cores, and at most 13."}} +
          storage_settings(config);
 }
 

@@ -8,8 +8,8 @@ namespace tierswap::tuning {
 // The daemon's nice value. It is the highest priority, because where a pool node shares a machine
 // with hosts, they all wait for it.
 constexpr int kPoolNodeNice = -20;
-// By default half of the cores send and receive segments, up to this many. Each manages about
-// 1.5 GB/s, so more would only wait for the loop.
-constexpr size_t kMaxDefaultIoThreads = 8;
+// By default three cores in four serve connections, up to this many. Eight of them take in more
+// segments than a drive does.
+constexpr size_t kMaxDefaultIoThreads = 12;
 
 }  // namespace tierswap::tuning

@@ -45,11 +45,6 @@ std::optional<pb::Reply> check_fence(Fences& fences, const pb::Request& request)
   return {};
 }
 
-// Of a peer's request: whether it is an owner's, which that peer passes on.
-bool is_relayed(const pb::Request& request) {
-  return request.has_put_segment() || request.has_refill_segment() || request.has_put_catalog();
-}
-
 Task<pb::Reply> read_segment(SegmentStore& store, OwnerId owner, pb::ReadSegment read) {
   const SegmentKey key{owner, decode(read.name())};
   pb::Reply reply;
@@ -99,7 +94,7 @@ Task<pb::Reply> answer_while_starting(const PoolState& state, SegmentStore& stor
   co_return co_await read_segment(store, owner, request.read_segment());
 }
 
-Task<pb::Reply> OwnerDispatcher::answer(std::string caller, pb::Request request) {
+Task<pb::Reply> OwnerDispatcher::answer(std::string caller, pb::Request request, Precheck checked) {
   const OwnerId owner{request.owner()};
   if (auto refusal = check_owner(state_, caller, owner)) co_return std::move(*refusal);
   // A starting shard has no epoch yet, and may only ask how far its disk had come.
@@ -108,15 +103,15 @@ Task<pb::Reply> OwnerDispatcher::answer(std::string caller, pb::Request request)
     co_return host_counters_.with_manifest(owner, co_await host_counters_.report(owner, disk));
   }
   if (auto refusal = check_fence(fences_, request)) co_return std::move(*refusal);
-  pb::Reply reply = co_await dispatch(std::move(request));
+  pb::Reply reply = co_await dispatch(std::move(request), std::move(checked));
   reply.clear_inventory_version();
   co_return reply;
 }
 
-Task<pb::Reply> OwnerDispatcher::dispatch(pb::Request request) {
+Task<pb::Reply> OwnerDispatcher::dispatch(pb::Request request, Precheck checked) {
   const OwnerId owner{request.owner()};
   if (request.has_relay()) {
-    pb::Reply reply = co_await relay_.answer(std::move(request));
+    pb::Reply reply = co_await relay_.answer(std::move(request), std::move(checked));
     co_return reply.has_catalog_number() ? reply : with_credit(owner, reply);
   }
   switch (request.body_case()) {
@@ -128,9 +123,11 @@ Task<pb::Reply> OwnerDispatcher::dispatch(pb::Request request) {
       co_await grants_.request(owner, request.grant());
       co_return with_credit(owner, {});
     case pb::Request::kPutSegment:
-      co_return with_credit(owner, co_await segment_forwarder_.put(std::move(request)));
+      co_return with_credit(
+          owner, co_await segment_forwarder_.put(std::move(request), std::move(checked)));
     case pb::Request::kRefillSegment:
-      co_return with_credit(owner, co_await segment_forwarder_.refill({}, std::move(request)));
+      co_return with_credit(
+          owner, co_await segment_forwarder_.refill({}, std::move(request), std::move(checked)));
     case pb::Request::kPutCatalog:
       if (PoolNodeId{request.put_catalog().partner()} == membership_.self()) {
         co_return invalid("a catalog's partner must be another node");
@@ -216,7 +213,7 @@ pb::Reply OwnerDispatcher::with_credit(OwnerId owner, pb::Reply reply) const {
   return reply;
 }
 
-Task<pb::Reply> PeerDispatcher::answer(PoolNodeId caller, pb::Request request) {
+Task<pb::Reply> PeerDispatcher::answer(PoolNodeId caller, pb::Request request, Precheck checked) {
   // A node that has to finish its drain a second time may need this one to take something over. No
   // host's put may rest on it.
   if (membership_.has_left(caller) && (!membership_.drains_again(caller) || is_relayed(request)))
@@ -232,30 +229,29 @@ Task<pb::Reply> PeerDispatcher::answer(PoolNodeId caller, pb::Request request) {
     co_return refusal;
   }
   const bool is_greeted = request.has_greeting();
-  const auto to_confirm = is_relayed(request) ? std::optional(request.signature()) : std::nullopt;
-  pb::Reply reply = co_await dispatch(caller, std::move(request));
-  if (to_confirm && outcome(reply)) reply.set_receipt(sign_receipt(peers_.signer(), *to_confirm));
+  Bytes receipt = std::move(checked.receipt);
+  pb::Reply reply = co_await dispatch(caller, std::move(request), std::move(checked));
+  if (outcome(reply) && !receipt.empty()) reply.set_receipt(std::move(receipt));
   *reply.mutable_inventory_version() = peers_.own_version();
   if (is_greeted || !peers_.has_greeted(caller)) *reply.mutable_greeting() = peers_.greeting();
   co_return reply;
 }
 
-Task<pb::Reply> PeerDispatcher::dispatch(PoolNodeId caller, pb::Request request) {
+Task<pb::Reply> PeerDispatcher::dispatch(PoolNodeId caller, pb::Request request, Precheck checked) {
   const OwnerId owner{request.owner()};
   if ((is_relayed(request) || request.has_copy_segment()) && state_.is_retired(owner)) {
     co_return invalid(host_name(owner) + " has been retired");
   }
   if (is_relayed(request)) {
-    if (!is_signed(peers_.signer(), request))
-      co_return invalid("the put lacks the signature of " + host_name(owner));
+    if (!checked.is_signed) co_return invalid("the put lacks the signature of " + host_name(owner));
     if (auto refusal = check_fence(fences_, request)) co_return std::move(*refusal);
   }
   switch (request.body_case()) {
     case pb::Request::kPutSegment:
     case pb::Request::kCopySegment:
-      co_return co_await segment_forwarder_.accept(caller, std::move(request));
+      co_return co_await segment_forwarder_.accept(caller, std::move(request), std::move(checked));
     case pb::Request::kRefillSegment:
-      co_return co_await segment_forwarder_.refill(caller, std::move(request));
+      co_return co_await segment_forwarder_.refill(caller, std::move(request), std::move(checked));
     case pb::Request::kPutCatalog:
     case pb::Request::kHandOverCatalog:
       co_return co_await catalog_forwarder_.put(caller, std::move(request));

@@ -2,7 +2,8 @@
 // There is one dispatcher for owners, and one for other pool nodes.
 //
 // Invariant: a request is checked against its owner's fence and takes effect with no wait in
-// between. So no change from a fenced epoch enters the journal after the fence.
+// between. So no change from a fenced epoch begins after the fence. A refill has to wait for a
+// worker, and is checked again afterwards.
 #pragma once
 
 #include "pool/manager/borrowing.h"
@@ -52,10 +53,10 @@ class OwnerDispatcher {
         relay_(relay) {}
 
   // `caller` is the name in the caller's certificate. It must be the host of the request's owner.
-  Task<pb::Reply> answer(std::string caller, pb::Request request);
+  Task<pb::Reply> answer(std::string caller, pb::Request request, Precheck checked);
 
  private:
-  Task<pb::Reply> dispatch(pb::Request request);
+  Task<pb::Reply> dispatch(pb::Request request, Precheck checked);
   void drop_segments(OwnerId owner, const pb::DropSegments& drop);
   Task<pb::Reply> commit_with_credit(OwnerId owner);
   Task<pb::Reply> fence(OwnerId owner, CatalogCursor cursor);
@@ -100,10 +101,10 @@ class PeerDispatcher {
         catalog_forwarder_(catalog_forwarder),
         borrowing_(borrowing) {}
 
-  Task<pb::Reply> answer(PoolNodeId caller, pb::Request request);
+  Task<pb::Reply> answer(PoolNodeId caller, pb::Request request, Precheck checked);
 
  private:
-  Task<pb::Reply> dispatch(PoolNodeId caller, pb::Request request);
+  Task<pb::Reply> dispatch(PoolNodeId caller, pb::Request request, Precheck checked);
 
   const PoolState& state_;
   SegmentStore& store_;

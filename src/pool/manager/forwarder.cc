@@ -3,8 +3,8 @@
 #include "base/limits.h"
 #include "base/rare_path.h"
 #include "format/catalog_update.h"
-#include "format/checksum.h"
 #include "io/gather.h"
+#include "io/on_worker.h"
 #include "rpc/server.h"
 
 namespace tierswap {
@@ -26,26 +26,6 @@ Result<InventoryVersion> reach(const Peers& peers, PoolNodeId self, PoolNodeId p
   return fail(Code::unreachable, node_name(self) + " cannot reach " + node_name(partner));
 }
 
-std::optional<Digest> summary_signed_for(Signer& signer, SegmentKey key, const auto& put) {
-  return signed_summary(signer, key.owner, key.name, decode(put.generation()),
-                        put.generation_signature());
-}
-
-std::unexpected<Error> not_signed(OwnerId owner) {
-  return fail(Code::invalid, "the generation lacks the signature of " + host_name(owner));
-}
-
-// A copy of a higher generation replaces and outranks others, so no node may make up the generation
-// or its bytes. The bytes of one with holes cannot be checked, so it outranks none, and replaces
-// one only after Scrub::complete_later_copy().
-Result<> check_generation(Signer& signer, SegmentKey key, const pb::PutSegment& put) {
-  const bool is_real = put.holes().empty() ? is_as_signed(signer, key.owner, key.name, put)
-                                           : decode(put.generation()) == Serial{} ||
-                                                 summary_signed_for(signer, key, put);
-  if (!is_real) return not_signed(key.owner);
-  return {};
-}
-
 Task<pb::Reply> relay_and_commit(Journal& journal, Peers& peers, PoolNodeId partner,
                                  pb::Request request) {
   Future<> committed = journal.durable();
@@ -61,13 +41,13 @@ Task<pb::Reply> finish(SegmentRefill& refill) {
 
 }  // namespace
 
-Task<pb::Reply> SegmentForwarder::put(pb::Request request) {
+Task<pb::Reply> SegmentForwarder::put(pb::Request request, Precheck checked) {
   const pb::PutSegment& put = request.put_segment();
   const SegmentKey key{OwnerId{request.owner()}, decode(put.name())};
   const PoolNodeId partner{put.partner()};
   const Result<InventoryVersion> version = reach(peers_, membership_.self(), partner);
   if (!version) co_return error_reply(version.error());
-  const auto added = add(key.owner, put, false, *version);
+  const auto added = add(key.owner, put, checked, false, *version);
   if (!added) co_return error_reply(added.error());
 
   pb::Reply reply = co_await relay_and_commit(journal_, peers_, partner, std::move(request));
@@ -81,21 +61,22 @@ Task<pb::Reply> SegmentForwarder::put(pb::Request request) {
   co_return reply;
 }
 
-Task<pb::Reply> SegmentForwarder::accept(PoolNodeId sender, pb::Request request) {
+Task<pb::Reply> SegmentForwarder::accept(PoolNodeId sender, pb::Request request, Precheck checked) {
   const bool is_repair = request.has_copy_segment();
   const pb::PutSegment& put = is_repair ? request.copy_segment() : request.put_segment();
   const SegmentKey key{OwnerId{request.owner()}, decode(put.name())};
   Completion completion;
   if (is_repair && put.last_resort() && !put.holes().empty() && has_possible_holes(put) &&
-      checksum(put.data()) == put.checksum())
+      checked.contents)
     completion = co_await scrub_.complete_later_copy(key, *request.mutable_copy_segment());
+  if (completion) checked.blocks = cut_into_blocks(put.data(), journal_.extent_bytes());
   if (is_repair && put.holes().empty() && co_await scrub_.gives_way_to(key, put)) {
     rare_path<"scrub: a whole copy replaces one whose holes cannot be mended">();
     completion.emplace();
   }
   // A copy that was completed here may have records that its sender lacks.
   const auto added =
-      add(key.owner, put, is_repair,
+      add(key.owner, put, checked, is_repair,
           completion ? kPartnerUnknown : decode(sender, request.inventory_version()), completion);
   if (!added) co_return error_reply(added.error());
   const uint32_t damage = scrub_.damage_of(key, put);
@@ -108,13 +89,16 @@ Task<pb::Reply> SegmentForwarder::accept(PoolNodeId sender, pb::Request request)
 
 // A refill that reaches only one node leaves two generations, and both have every live record. The
 // node with the higher one no longer knows of a partner, so repair brings the other up to date.
-Task<pb::Reply> SegmentForwarder::refill(std::optional<PoolNodeId> sender, pb::Request request) {
+Task<pb::Reply> SegmentForwarder::refill(std::optional<PoolNodeId> sender, pb::Request given,
+                                         Precheck checked) {
+  const auto shared = std::make_shared<const pb::Request>(std::move(given));  // With a worker.
+  const pb::Request& request = *shared;
   const pb::RefillSegment& refill = request.refill_segment();
   const SegmentKey key{OwnerId{request.owner()}, decode(refill.name())};
   const PoolNodeId partner = sender.value_or(PoolNodeId{refill.partner()});
   if (const auto reached = reach(peers_, membership_.self(), partner); !reached && !sender)
     co_return error_reply(reached.error());
-  const auto begun = co_await begin_refill(key, refill);
+  const auto begun = co_await begin_refill(key, shared, checked);
   if (!begun) co_return error_reply(begun.error());
 
   std::vector<Task<pb::Reply>> both;
@@ -132,39 +116,41 @@ Task<pb::Reply> SegmentForwarder::refill(std::optional<PoolNodeId> sender, pb::R
 }
 
 Task<Result<std::unique_ptr<SegmentRefill>>> SegmentForwarder::begin_refill(
-    SegmentKey key, const pb::RefillSegment& refill) {
+    SegmentKey key, std::shared_ptr<const pb::Request> request, const Precheck& checked) {
+  const pb::RefillSegment& refill = request->refill_segment();
   if (const auto open = check_not_leaving(membership_); !open) co_return fail(open);
-  if (checksum(refill.data()) != refill.checksum())
-    co_return fail(Code::corrupt, "the refill was damaged on its way");
-  const std::optional<Digest> summary = summary_signed_for(peers_.signer(), key, refill);
-  if (!summary) co_return not_signed(key.owner);
+  if (!checked.contents) co_return fail(checked.contents);
   auto own = co_await scrub_.read_verified(key);
   if (!own) co_return fail(own);
   if (decode(own->generation()) != decode(refill.base()))
     co_return fail(Code::conflict, "this node has another generation of the segment");
+  auto make_plan = [base = *store_.find(key), block_bytes = journal_.extent_bytes(),
+                    own = std::move(*own), request, summary = checked.summary]() mutable {
+    return plan_refill(std::move(base), block_bytes, std::move(own), request->refill_segment(),
+                       summary);
+  };
+  Result<RefillPlan> plan = co_await on_worker(loop_, std::move(make_plan));
+  if (!plan) co_return fail(plan);
   while (journal_.next_commit_is_full()) co_await journal_.durable();  // Its ranges are logged.
-  co_return SegmentRefill::begin(journal_, store_, key, refill, std::move(*own), *summary);
+  if (Epoch{request->epoch()} < fences_.highest(key.owner)) {
+    rare_path<"forwarder: a refill is fenced while it is checked">();
+    co_return fail(Code::fenced, "a later process has taken this host's place");
+  }
+  co_return SegmentRefill::begin(journal_, store_, key, refill, std::move(*plan));
 }
 
-Result<> SegmentForwarder::add(OwnerId owner, const pb::PutSegment& put, bool is_copy,
-                               InventoryVersion partner, const Completion& completion) {
-  if (put.data().empty() || put.data().size() > kMaxSegmentBytes) {
-    return fail(Code::invalid, "a segment is empty or too large");
-  }
-  if (!is_copy && put.has_generation())
-    return fail(Code::invalid, "a new segment has no generation");
-  if (checksum(put.data()) != put.checksum()) {
-    return fail(Code::corrupt, "the segment was damaged on its way");
-  }
+Result<> SegmentForwarder::add(OwnerId owner, const pb::PutSegment& put, Precheck& checked,
+                               bool is_copy, InventoryVersion partner,
+                               const Completion& completion) {
+  if (!checked.contents) return checked.contents;
   const SegmentKey key{owner, decode(put.name())};
-  if (const auto real = check_generation(peers_.signer(), key, put); !real) return real;
   const uint64_t space = store_.space_for(put.data().size());
   const Purpose purpose = purpose_of(put, is_copy);
   Result<> added = check_not_leaving(membership_);
   if (added && !is_copy && purpose != Purpose::compaction) added = check_room_for_repairs(space);
   // A copy that replaces one of a lower generation takes no more room than that did.
   if (added && !store_.find(key)) added = grants_.admit(owner, space, purpose);
-  if (added) added = store_.add(owner, put, !is_copy, completion);
+  if (added) added = store_.add(owner, put, std::move(checked.blocks), !is_copy, completion);
   if (added) replicas_.add(key, space, partner);
   if (purpose == Purpose::repair && failed_with(added, Code::no_space)) {
     rebalancer_.note_refused_repair(space);

@@ -6,6 +6,7 @@
 // later fence or catch-up also finds on the first node.
 #pragma once
 
+#include "pool/manager/precheck.h"
 #include "pool/membership/membership.h"
 #include "pool/membership/peers.h"
 #include "pool/owners/catalogs.h"
@@ -22,12 +23,14 @@ namespace tierswap {
 
 class SegmentForwarder {
  public:
-  SegmentForwarder(Journal& journal, const PoolState& state, SegmentStore& store, Grants& grants,
-                   const Membership& membership, Peers& peers, ReplicaTracker& replicas,
-                   Rebalancer& rebalancer, Scrub& scrub)
-      : journal_(journal),
+  SegmentForwarder(Loop& loop, Journal& journal, const PoolState& state, SegmentStore& store,
+                   const Fences& fences, Grants& grants, const Membership& membership, Peers& peers,
+                   ReplicaTracker& replicas, Rebalancer& rebalancer, Scrub& scrub)
+      : loop_(loop),
+        journal_(journal),
         state_(state),
         store_(store),
+        fences_(fences),
         grants_(grants),
         membership_(membership),
         peers_(peers),
@@ -36,23 +39,25 @@ class SegmentForwarder {
         scrub_(scrub) {}
 
   // The first node's side of an owner's put.
-  Task<pb::Reply> put(pb::Request request);
+  Task<pb::Reply> put(pb::Request request, Precheck checked);
   // The second node's side of a put, or a repair's copy.
-  Task<pb::Reply> accept(PoolNodeId sender, pb::Request request);
+  Task<pb::Reply> accept(PoolNodeId sender, pb::Request request, Precheck checked);
   void note_starved_owner() { rebalancer_.note_starved_owner(); }
   // Either node's side of a refill. The second has a sender.
-  Task<pb::Reply> refill(std::optional<PoolNodeId> sender, pb::Request request);
+  Task<pb::Reply> refill(std::optional<PoolNodeId> sender, pb::Request request, Precheck checked);
 
  private:
-  Task<Result<std::unique_ptr<SegmentRefill>>> begin_refill(SegmentKey key,
-                                                            const pb::RefillSegment& refill);
-  Result<> add(OwnerId owner, const pb::PutSegment& put, bool is_copy, InventoryVersion partner,
-               const Completion& completion = {});
+  Task<Result<std::unique_ptr<SegmentRefill>>> begin_refill(
+      SegmentKey key, std::shared_ptr<const pb::Request> request, const Precheck& checked);
+  Result<> add(OwnerId owner, const pb::PutSegment& put, Precheck& checked, bool is_copy,
+               InventoryVersion partner, const Completion& completion = {});
   Result<> check_room_for_repairs(uint64_t bytes) const;
 
+  Loop& loop_;
   Journal& journal_;
   const PoolState& state_;
   SegmentStore& store_;
+  const Fences& fences_;
   Grants& grants_;
   const Membership& membership_;
   Peers& peers_;

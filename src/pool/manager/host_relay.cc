@@ -6,11 +6,11 @@
 
 namespace tierswap {
 
-Task<pb::Reply> HostRelay::answer(pb::Request request) {
+Task<pb::Reply> HostRelay::answer(pb::Request request, Precheck checked) {
   const PoolNodeId other{request.relay().other()};
   pb::Reply reply;
   if (request.body_case() != pb::Request::BODY_NOT_SET) {
-    reply = co_await put(other, std::move(request));
+    reply = co_await put(other, std::move(request), std::move(checked));
   } else if (const pb::Relay& relay = request.relay(); relay.has_refilled_name()) {
     const SegmentKey key{OwnerId{request.owner()}, decode(relay.refilled_name())};
     if (membership_.others().contains(other) &&
@@ -24,7 +24,7 @@ Task<pb::Reply> HostRelay::answer(pb::Request request) {
   co_return reply;
 }
 
-Task<pb::Reply> HostRelay::put(PoolNodeId other, pb::Request request) {
+Task<pb::Reply> HostRelay::put(PoolNodeId other, pb::Request request, Precheck checked) {
   if (request.has_put_catalog()) hear_incarnation(other, request.relay());
   if (!may_pair_with(other, request)) {
     co_return error_reply(
@@ -35,14 +35,14 @@ Task<pb::Reply> HostRelay::put(PoolNodeId other, pb::Request request) {
   *request.mutable_inventory_version() = request.relay().others_version();
   switch (request.body_case()) {
     case pb::Request::kPutSegment:
-      co_return co_await segments_.accept(other, std::move(request));
+      co_return co_await segments_.accept(other, std::move(request), std::move(checked));
     case pb::Request::kPutCatalog:
       request.mutable_put_catalog()->set_partner(std::to_underlying(membership_.self()));
       co_return co_await catalogs_.put(other, std::move(request));
     case pb::Request::kRefillSegment: {
       const SegmentKey key{OwnerId{request.owner()}, decode(request.refill_segment().name())};
       const bool is_first = request.relay().is_first();
-      pb::Reply reply = co_await segments_.refill(other, std::move(request));
+      pb::Reply reply = co_await segments_.refill(other, std::move(request), std::move(checked));
       if (is_first) replicas_.update(key, kPartnerUnknown);  // The other may yet miss it.
       co_return reply;
     }

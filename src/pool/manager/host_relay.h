@@ -30,10 +30,10 @@ class HostRelay {
         catalogs_(catalogs) {}
 
   // The request has passed its owner's fence. It takes effect before the first wait.
-  Task<pb::Reply> answer(pb::Request request);
+  Task<pb::Reply> answer(pb::Request request, Precheck checked);
 
  private:
-  Task<pb::Reply> put(PoolNodeId other, pb::Request request);
+  Task<pb::Reply> put(PoolNodeId other, pb::Request request, Precheck checked);
   void hear_incarnation(PoolNodeId other, const pb::Relay& relay);
   bool may_pair_with(PoolNodeId other, const pb::Request& request) const;
 

@@ -19,6 +19,7 @@
 #include "pool/repair/verification.h"
 #include "pool/store/changes.h"
 #include "pool/store/disk_watch.h"
+#include "pool/store/segment_reader.h"
 #include "registry/disk_check.h"
 #include "registry/retirement_watch.h"
 #include "rpc/server.h"
@@ -70,8 +71,8 @@ struct Manager {
         repair(loop, store, membership, peers, replicas, rebalancer, query, copier),
         drain(machine, journal, state, store, membership, peers, witnesses, catch_up, scrub,
               repair),
-        segment_forwarder(journal, state, store, grants, membership, peers, replicas, rebalancer,
-                          scrub),
+        segment_forwarder(loop, journal, state, store, fences, grants, membership, peers, replicas,
+                          rebalancer, scrub),
         catalog_forwarder(journal, catalogs, membership, peers, pairings, third_record),
         borrowing(state, store, grants, peers),
         permits(loop, [this] { return peers.reachable(); }),
@@ -225,6 +226,7 @@ struct PoolNode::Parts {
   SegmentStore store;
   DiskCheck disk_check;
   std::unique_ptr<Manager> manager;
+  std::atomic<bool> serves_reads_off_loop = false;  // No reply need say that it is starting.
   std::unique_ptr<Server> server;
   bool has_read_disk = false;
   bool has_started = false;
@@ -294,6 +296,7 @@ Task<> PoolNode::Parts::succession_loop() {
   RollbackCheck& rollback_check = manager->rollback_check;
   for (;;) {
     const pb::PeerCounter other = co_await rollback_check.until_superseded();
+    serves_reads_off_loop = false;
     co_await disk_check.confirm(/*insist=*/true);
     rare_path<"pool node: its incarnation had been used before">();
     co_await manager->begin_catch_up();
@@ -313,6 +316,7 @@ Task<> PoolNode::Parts::succession_loop() {
     rollback_check.announce_incarnation();
     manager->peers.set_own_term(manager->pairings.witnessed_term());
     manager->catch_up.start();
+    serves_reads_off_loop = true;
   }
 }
 
@@ -327,19 +331,51 @@ Task<> PoolNode::Parts::join_pool() {
   }
 }
 
+// Sees each request first, on the thread of its connection.
+class PoolNode::ConnectionHandler {
+ public:
+  ConnectionHandler(PoolNode& node, Loop& thread, Server::OnLoop on_loop)
+      : node_(node),
+        parts_(*node.parts_),
+        on_loop_(std::move(on_loop)),
+        reader_(parts_.state, parts_.store, parts_.machine.nvm.reader_for(thread)) {}
+
+  Task<pb::Reply> answer(std::string caller, pb::Request request) {
+    if (request.has_read_segment() && !request.has_relay() && parts_.serves_reads_off_loop &&
+        caller == host_name(OwnerId{request.owner()})) {
+      if (auto reply = co_await reader_.try_read(request)) co_return std::move(*reply);
+    }
+    Precheck checked = precheck(parts_.machine.signer, pool_extent_bytes(parts_.machine.nvm.size()),
+                                request, node_named(caller).has_value());
+    co_return co_await on_loop_(
+        node_.answer(std::move(caller), std::move(request), std::move(checked)));
+  }
+
+ private:
+  PoolNode& node_;
+  const Parts& parts_;
+  const Server::OnLoop on_loop_;
+  const SegmentReader reader_;
+};
+
 PoolNode::PoolNode(Machine machine, PoolNodeOptions options)
     : parts_(std::make_unique<Parts>(machine, std::move(options))) {}
 
-PoolNode::~PoolNode() = default;
+// The connections' threads use `parts_` until the server has gone.
+PoolNode::~PoolNode() { parts_->server.reset(); }
 
 Task<Result<>> PoolNode::start() {
-  auto& [machine, options, state, journal, store, disk_check, manager, server, has_read_disk,
-         has_started, started_at, scope] = *parts_;
+  auto& [machine, options, state, journal, store, disk_check, manager, serves_reads_off_loop,
+         server, has_read_disk, has_started, started_at, scope] = *parts_;
   RetirementWatch retirement(machine, node_name(options.id));
   co_await retirement.first_check();
   // It answers during the replay, which can take long, or `pool rm` would take it for dead.
-  server = std::make_unique<Server>(machine.loop, machine.network,
-                                    std::bind_front(&PoolNode::answer, this));
+  server = std::make_unique<Server>(
+      machine.loop, machine.network,
+      [this](Loop& thread, Server::OnLoop on_loop) -> Server::Handler {
+        return std::bind_front(&ConnectionHandler::answer, std::make_shared<ConnectionHandler>(
+                                                               *this, thread, std::move(on_loop)));
+      });
   if (const auto listening = server->listen(options.listen); !listening) co_return listening;
   if (const auto opened = co_await journal.open(); !opened) co_return opened;
   has_read_disk = true;
@@ -361,13 +397,14 @@ Task<Result<>> PoolNode::start() {
   };
   manager->importing.spawn(import_counters_loop(machine, journal, state, manager->peers,
                                                 manager->host_counters, manager->witnesses));
+  serves_reads_off_loop = true;
   scope.spawn(parts_->succession_loop());
   has_started = true;
   started_at = machine.loop.now();
   co_return {};
 }
 
-Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request) {
+Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request, Precheck checked) {
   if (const auto& about_keys = parts_->options.answer_about_keys) {
     if (std::optional<pb::Reply> reply = about_keys(caller, request)) co_return std::move(*reply);
   }
@@ -410,10 +447,11 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request) {
     reply = co_await verify_other_copies(parts_->machine.loop, parts_->store,
                                          parts_->manager->query, request.verify_copies());
   } else if (const auto peer = node_named(caller)) {
-    reply = co_await parts_->manager->peer_dispatcher.answer(*peer, std::move(request));
+    reply = co_await parts_->manager->peer_dispatcher.answer(*peer, std::move(request),
+                                                             std::move(checked));
   } else {
-    reply =
-        co_await parts_->manager->owner_dispatcher.answer(std::move(caller), std::move(request));
+    reply = co_await parts_->manager->owner_dispatcher.answer(std::move(caller), std::move(request),
+                                                              std::move(checked));
   }
   co_return reply;
 }

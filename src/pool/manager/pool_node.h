@@ -1,8 +1,9 @@
 // A pool node: a store of segments, and the capacity manager in front of it. This class owns all
 // the parts in src/pool, starts them in order, and passes requests to them.
 //
-// Everything in a pool node runs on the one thread of its event loop. There are no locks: a part's
-// state can change under a coroutine only while that coroutine waits.
+// Only its event loop changes a pool node's state, so that can change under a coroutine only while
+// the coroutine waits. The connections' threads do what needs no such state (precheck.h), and
+// answer short reads (pool/store/segment_reader.h).
 #pragma once
 
 #include "base/task.h"
@@ -13,6 +14,8 @@
 #include "pool/repair/tuning.h"
 
 namespace tierswap {
+
+struct Precheck;
 
 struct PoolNodeOptions {
   std::string cluster;  // The cluster's name, which marks its disks.
@@ -50,8 +53,9 @@ class PoolNode {
 
  private:
   struct Parts;
+  class ConnectionHandler;
 
-  Task<pb::Reply> answer(std::string caller, pb::Request request);
+  Task<pb::Reply> answer(std::string caller, pb::Request request, Precheck checked);
 
   std::unique_ptr<Parts> parts_;
 };

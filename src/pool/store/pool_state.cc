@@ -1,6 +1,7 @@
 #include "pool/store/pool_state.h"
 
 #include <algorithm>
+#include <mutex>
 
 #include "format/furthest_counter.h"
 #include "format/unchecked_counters.h"
@@ -180,8 +181,11 @@ void PoolState::apply(ByteView encoded) {
 }
 
 void PoolState::add_segment(const pb::StoredSegment& encoded) {
+  StoredSegment decoded = decode(encoded);
+  std::unique_lock lock(mutex_);
   StoredSegment& segment = segments_[decode(encoded.key())];
-  const StoredSegment former = std::exchange(segment, decode(encoded));
+  const StoredSegment former = std::exchange(segment, std::move(decoded));
+  lock.unlock();
   if (segment.had_holes) had_holes_.insert(decode(encoded.key()));
   if (former.had_holes && !segment.had_holes) had_holes_.erase(decode(encoded.key()));
   blocks_ += blocks_in(segment) - blocks_in(former);
@@ -190,7 +194,9 @@ void PoolState::add_segment(const pb::StoredSegment& encoded) {
 }
 
 void PoolState::drop_segment(SegmentKey key) {
+  std::unique_lock lock(mutex_);
   const auto gone = segments_.extract(key);
+  lock.unlock();
   if (!gone) return;
   had_holes_.erase(key);
   blocks_ -= blocks_in(gone.mapped());
@@ -201,6 +207,7 @@ void PoolState::drop_segment(SegmentKey key) {
 void PoolState::set_fence(const pb::PoolChange::Fence& fence) {
   const OwnerId owner{fence.owner()};
   if (is_retired(owner)) return;
+  const std::scoped_lock lock(mutex_);
   fences_[owner] = Epoch{fence.epoch()};
   proof_bytes_ += fence.proof().ByteSizeLong() - fence_proof_of(owner).ByteSizeLong();
   fence_proofs_[owner] = fence.proof();
@@ -254,6 +261,7 @@ void PoolState::set_signature_sample(const pb::PoolChange::SignatureSample& samp
 
 // Its segments are dropped one by one afterwards, since the store has to release their blocks.
 void PoolState::retire_host(uint32_t host) {
+  const std::scoped_lock lock(mutex_);
   retired_hosts_.insert(host);
   const OwnerId owner{host};
   catalogs_.erase(owner);

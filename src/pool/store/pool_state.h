@@ -5,6 +5,7 @@
 
 #include <map>
 #include <set>
+#include <shared_mutex>
 
 #include "pool/store/catalog_table.h"
 #include "pool/store/stored_segment.h"
@@ -29,6 +30,10 @@ class PoolState : public Journaled {
 
   explicit PoolState(uint32_t catalog_part_segments = kSegmentsPerCatalogPart)
       : catalogs_(catalog_part_segments), drafts_(catalog_part_segments) {}
+
+  // While it holds this, another thread than the loop may use segments(), fences() and
+  // is_retired().
+  std::shared_lock<std::shared_mutex> lock_for_reads() const { return std::shared_lock(mutex_); }
 
   const Segments& segments() const { return segments_; }
   const std::set<SegmentKey>& segments_that_had_holes() const { return had_holes_; }
@@ -105,6 +110,7 @@ class PoolState : public Journaled {
   void set_signature_sample(const pb::PoolChange::SignatureSample& sample);
   void retire_host(uint32_t host);
 
+  mutable std::shared_mutex mutex_;
   Segments segments_;
   std::set<SegmentKey> had_holes_;
   CatalogTable catalogs_;

@@ -13,16 +13,28 @@
 
 namespace tierswap {
 
+// What a refill makes of a segment.
+struct RefillPlan {
+  StoredSegment base;      // With the refill's ranges added to its mask.
+  std::set<size_t> holes;  // By block.
+  Bytes image;
+  std::vector<StoredSegment::Block> masked_blocks;
+  std::vector<StoredSegment::Block> refilled_blocks;
+};
+
+// `copy` is the whole segment, verified, and of the generation that the request names as its base.
+// Fails unless the refill gives the signed summary, with every record outside the holes in place.
+// Any thread may call this.
+Result<RefillPlan> plan_refill(StoredSegment base, uint64_t block_bytes, pb::PutSegment copy,
+                               const pb::RefillSegment& request, const Digest& signed_summary);
+
 class SegmentRefill {
  public:
-  // `copy` is the whole segment, verified, and of the generation that the request names as its
-  // base. The request must outlive the result. Nothing has changed if this fails. It does so unless
-  // the refill gives the signed summary, with every record outside the holes in place.
+  // The request must outlive the result. Nothing has changed if this fails.
   static Result<std::unique_ptr<SegmentRefill>> begin(Journal& journal, SegmentStore& store,
                                                       SegmentKey key,
                                                       const pb::RefillSegment& request,
-                                                      pb::PutSegment copy,
-                                                      const Digest& signed_summary);
+                                                      RefillPlan plan);
   SegmentRefill(const SegmentRefill&) = delete;
   ~SegmentRefill() { store_.set_changing(key_, false); }
 
@@ -31,9 +43,9 @@ class SegmentRefill {
 
  private:
   SegmentRefill(Journal& journal, SegmentStore& store, SegmentKey key,
-                const pb::RefillSegment& request, pb::PutSegment copy);
+                const pb::RefillSegment& request, RefillPlan plan);
 
-  void commit_generation(Serial generation);
+  void commit_generation(Serial generation, const std::vector<StoredSegment::Block>& blocks);
   void surround(uint64_t disk_offset, uint64_t segment_offset);
   void write_masked_sectors();
 
@@ -41,9 +53,8 @@ class SegmentRefill {
   SegmentStore& store_;
   SegmentKey key_;
   const pb::RefillSegment& request_;
-  Bytes image_;
+  const RefillPlan plan_;
   StoredSegment segment_;
-  std::set<size_t> holes_;  // By block.
 };
 
 }  // namespace tierswap

@@ -72,6 +72,21 @@ TEST(Refilling, AnUnreadableBlockStopsNothingAndKeepsItsLiveBytes) {
   EXPECT_TRUE(owner.read(0, 1) == TestOwner::contents(1).replace(kGapOffset, kGapBytes, data));
 }
 
+TEST(Refilling, ChangesNothingOnceAFenceHasOvertakenIt) {
+  TestPool pool(2, 4 * kMiB);
+  TestOwner owner(pool);
+  ASSERT_TRUE(owner.put(0, 1, 1));
+  pool.nodes[0].computer.disk.read_latency = 200ms;
+  Peer peer(owner.computer.process, owner.computer.port, "pool/0", "pool/0");
+  Future<pb::Reply> refilled = peer.call(refill_of(owner, TestOwner::contents(2, kGapBytes)), 20s);
+  pool.world.run_for(20ms);
+  owner.epoch = make_epoch(2, 0);
+  owner.fence(0);
+  ASSERT_FALSE(refilled.await_ready());
+  EXPECT_TRUE(failed_with(outcome(pool.world.run(std::move(refilled))), Code::fenced));
+  EXPECT_TRUE(owner.read(0, 1) == TestOwner::contents(1)) << "changed after the fence";
+}
+
 // The owner replaces the first of two records.
 struct RefillingASlot : testing::Test {
   static Bytes segment_of(uint64_t first, uint64_t second) {
@@ -122,6 +137,34 @@ TEST_F(RefillingASlot, IsRefusedOnACopyWithAnotherSummary) { expect_refusal_of(s
 
 TEST_F(RefillingASlot, IsRefusedOnACopyThatLacksARecordOfThatSummary) {
   expect_refusal_of(segment_of(1, 2).replace(1500, 4, "none"));
+}
+
+// Only the first refill checks every record.
+struct RefillingASlotAgain : RefillingASlot {
+  Result<> change(const Bytes& result, uint32_t offset, uint32_t length) {
+    store(segment_of(1, 2));
+    EXPECT_TRUE(refill());
+    owner.summaries.refilled = SegmentView(TestOwner::name(1), result, 2).summary_digest();
+    pb::Request request = refill_of(owner, result.substr(offset, length));
+    pb::RefillSegment& again = *request.mutable_refill_segment();
+    *again.mutable_base() = again.generation();
+    *again.mutable_generation() = encode(TestOwner::name(5));
+    again.set_offsets(0, offset);
+    return outcome(owner.call(0, request));
+  }
+};
+
+TEST_F(RefillingASlotAgain, TakesNewRecordsWithTheirSlots) {
+  EXPECT_TRUE(change(segment_of(3, 4), 1000, 1000 + summary_bytes(2)));
+}
+
+TEST_F(RefillingASlotAgain, IsRefusedIfItSpoilsTheEndOfARecordThatStays) {
+  EXPECT_TRUE(failed_with(change(Bytes(refilled).replace(1999, 1, "?"), 1999, 1), Code::conflict));
+}
+
+TEST_F(RefillingASlotAgain, IsRefusedIfANewSlotLacksItsRecord) {
+  const uint32_t slot = summary_bytes(1);
+  EXPECT_TRUE(failed_with(change(segment_of(3, 4), 2000 + slot, slot), Code::conflict));
 }
 
 }  // namespace

@@ -23,7 +23,24 @@ bool is_block_of_some_node(const pb::Hole& hole, uint64_t segment_bytes) {
   return false;
 }
 
+// Linux reads a disk block before it changes part of it, so that would fail on an unreadable one.
+NewBlock new_block(ByteView data) {
+  NewBlock block;
+  block.padded.reserve(round_up(data.size(), kBlockSize));
+  block.padded.append(data).resize(round_up(data.size(), kBlockSize));
+  block.padded_checksum = checksum(block.padded);
+  block.checksum = block_checksum(ByteView(block.padded).substr(0, data.size()));
+  return block;
+}
+
 }  // namespace
+
+std::vector<NewBlock> cut_into_blocks(ByteView segment, uint64_t block_bytes) {
+  std::vector<NewBlock> blocks;
+  for (uint64_t offset = 0; offset < segment.size(); offset += block_bytes)
+    blocks.push_back(new_block(segment.substr(offset, block_bytes)));
+  return blocks;
+}
 
 uint64_t pool_extent_bytes(uint64_t disk_bytes) {
   if (disk_bytes < 32 * kMiB) return kMinExtentBytes;  // Its reserve takes no large segments.
@@ -64,8 +81,8 @@ Task<> SegmentStore::claim_extents() {
   state_.on_add(std::bind_front(&SegmentStore::release_variants, this));
 }
 
-Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, bool original,
-                           const Completion& completion) {
+Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, std::vector<NewBlock> blocks,
+                           bool original, const Completion& completion) {
   const SegmentKey key{owner, decode(put.name())};
   const ByteView data = put.data();
   const StoredSegment* former = find(key);
@@ -100,11 +117,11 @@ Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, bool origin
   for (uint64_t offset = 0; offset < data.size(); offset += block_bytes) {
     const std::optional<ExtentId> extent = journal_.allocate();
     if (!extent) broken("a free extent can be allocated");
-    const ByteView block = data.substr(offset, block_bytes);
-    write(*extent, block);
+    NewBlock& block = blocks.at(offset / block_bytes);
     // A hole of another size does not tell this block's right checksum. A wrong one keeps it bad.
-    const uint32_t sum = block_checksum(block);
-    segment.blocks.push_back({*extent, touches_a_hole(put, {offset, block.size()}) ? ~sum : sum});
+    const uint32_t sum = block.checksum;
+    segment.blocks.push_back({*extent, touches_a_hole(put, {offset, block_bytes}) ? ~sum : sum});
+    write(*extent, std::move(block));
   }
   for (const pb::Hole& hole : put.holes()) {
     if (is_block(hole, data.size()))
@@ -139,7 +156,7 @@ void SegmentStore::set_variants(SegmentKey key, std::vector<StoredSegment::Varia
   for (const auto& [block, data] : added) {
     const std::optional<ExtentId> extent = journal_.allocate();
     if (!extent) break;
-    write(*extent, data);
+    write(*extent, new_block(data));
     segment.variants.push_back({block, *extent});
     count_variant(key.owner, 1);
   }
@@ -232,21 +249,12 @@ Task<Result<Bytes>> SegmentStore::read(SegmentKey key, ByteRange range, Cache ca
   const StoredSegment mask{.masked = segment->masked};
   const auto begun = reads_begun_.insert(reads_begun_.end(), loop_.now());
   const Deferred ended([&] { reads_begun_.erase(begun); });
-  std::vector<Future<Result<Bytes>>> reads;
-  for (const ByteRange run : runs) {
-    reads.push_back(cache == Cache::bypassed ? nvm_.read_uncached(run.offset, run.length)
-                                             : nvm_.read(run.offset, run.length));
-  }
-  Bytes data;
-  for (auto& read : reads) {
-    Result<Bytes> part = co_await read;
-    if (!part) co_return fail(Code::corrupt, part.error().message);
-    data = data.empty() ? std::move(*part) : std::move(data) + *part;
-  }
+  Result<Bytes> data = co_await nvm_.read_ranges(runs, cache);
+  if (!data) co_return fail(Code::corrupt, data.error().message);
   // If it was dropped meanwhile, its extents may hold another owner's bytes by now.
   segment = find(key);
   if (!segment || on_disk(*segment, range, variant) != runs) co_return fail(Code::not_found);
-  mask.apply_mask(range.offset, data);
+  mask.apply_mask(range.offset, *data);
   co_return data;
 }
 
@@ -325,15 +333,12 @@ bool SegmentStore::is_right(const StoredSegment& segment, size_t block, ByteView
 
 // In place, so it needs no space. A torn write can only make more of the block right.
 void SegmentStore::rewrite(const StoredSegment& segment, size_t block, ByteView data) {
-  write(segment.blocks[block].extent, data);
+  write(segment.blocks[block].extent, new_block(data));
 }
 
-// Linux reads a disk block before it changes part of it, so that would fail on an unreadable one.
-void SegmentStore::write(ExtentId extent, ByteView block) {
-  if (block.size() % kBlockSize == 0) return journal_.write(journal_.offset_of(extent), block);
-  Bytes padded(block);
-  padded.resize(round_up(block.size(), kBlockSize));
-  journal_.write(journal_.offset_of(extent), padded);
+void SegmentStore::write(ExtentId extent, NewBlock block) {
+  journal_.write_summed({journal_.offset_of(extent), std::move(block.padded)},
+                        block.padded_checksum);
 }
 
 uint64_t SegmentStore::used_by(OwnerId owner) const {

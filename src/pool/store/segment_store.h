@@ -21,13 +21,21 @@ uint64_t pool_extent_bytes(uint64_t disk_bytes);
 bool has_possible_holes(const pb::PutSegment& copy);
 bool touches_a_hole(const pb::PutSegment& copy, ByteRange range);
 
+// A block of a segment, as it goes to the disk.
+struct NewBlock {
+  uint32_t checksum = 0;
+  Bytes padded;
+  uint64_t padded_checksum = 0;
+};
+std::vector<NewBlock> cut_into_blocks(ByteView segment, uint64_t block_bytes);  // On any thread.
+
 // Present if a copy is known to have the records of the one that it replaces. It lists
 // that one's blocks which stay as variants, since they may yet be needed.
 using Completion = std::optional<std::vector<StoredSegment::Variant>>;
 
 class SegmentStore {
  public:
-  enum class Cache : uint8_t { may_answer, bypassed };  // The kernel's.
+  using Cache = Nvm::Cache;
 
   SegmentStore(Loop& loop, Nvm& nvm, Journal& journal, PoolState& state)
       : loop_(loop), nvm_(nvm), journal_(journal), state_(state) {}
@@ -38,8 +46,8 @@ class SegmentStore {
   // `conflict`: it is here already, if only pending or being dropped. But a copy without holes
   // replaces one of a lower generation, in the same commit. With a completion, so does
   // one with holes, or of the same generation.
-  Result<> add(OwnerId owner, const pb::PutSegment& put, bool original,
-               const Completion& completion = {});
+  Result<> add(OwnerId owner, const pb::PutSegment& put, std::vector<NewBlock> blocks,
+               bool original, const Completion& completion = {});
   void drop(SegmentKey key);
   void on_drop(std::function<void(SegmentKey)> callback) { on_drop_ = std::move(callback); }
   // Called after every change to used_by().
@@ -77,6 +85,7 @@ class SegmentStore {
   // with a sector.
   Task<Result<Bytes>> salvage(SegmentKey key, ByteRange range, Cache cache = Cache::may_answer,
                               uint32_t variant = 0);
+  // Any thread may call this.
   std::vector<ByteRange> on_disk(const StoredSegment& segment, ByteRange range,
                                  uint32_t variant = 0) const;
   static bool is_right(const StoredSegment& segment, size_t block, ByteView data);
@@ -106,7 +115,7 @@ class SegmentStore {
   void count_variant(OwnerId owner, int sign);
   void release_variants(SegmentKey key, const StoredSegment& former);
   bool is_block(const pb::Hole& hole, uint64_t segment_bytes) const;
-  void write(ExtentId extent, ByteView block);
+  void write(ExtentId extent, NewBlock block);
   void forget(SegmentKey key, const StoredSegment& segment);
 
   Loop& loop_;

@@ -31,13 +31,6 @@ inline pb::SegmentKey encode(SegmentKey key) {
   return encoded;
 }
 
-struct ByteRange {
-  uint64_t offset = 0;
-  uint64_t length = 0;
-
-  bool operator==(const ByteRange&) const = default;
-};
-
 inline uint32_t block_checksum(ByteView data) { return static_cast<uint32_t>(checksum(data)); }
 
 // A segment is cut into blocks of one extent each, which need not be adjacent.

@@ -1,0 +1,74 @@
+#include "pool/manager/precheck.h"
+
+#include "base/limits.h"
+#include "registry/names.h"
+
+namespace tierswap {
+namespace {
+
+std::optional<Digest> summary_signed_for(Signer& signer, OwnerId owner, const auto& put) {
+  return signed_summary(signer, owner, decode(put.name()), decode(put.generation()),
+                        put.generation_signature());
+}
+
+std::unexpected<Error> not_signed(OwnerId owner) {
+  return fail(Code::invalid, "the generation lacks the signature of " + host_name(owner));
+}
+
+// A copy of a higher generation replaces and outranks others, so no node may make up the generation
+// or its bytes. The bytes of one with holes cannot be checked, so it outranks none, and replaces
+// one only after Scrub::complete_later_copy().
+Result<> check_generation(Signer& signer, OwnerId owner, const pb::PutSegment& put) {
+  const bool is_real = put.holes().empty() ? is_as_signed(signer, owner, decode(put.name()), put)
+                                           : decode(put.generation()) == Serial{} ||
+                                                 summary_signed_for(signer, owner, put);
+  if (!is_real) return not_signed(owner);
+  return {};
+}
+
+Result<> check_segment(Signer& signer, OwnerId owner, const pb::PutSegment& put, bool is_copy) {
+  if (put.data().empty() || put.data().size() > kMaxSegmentBytes)
+    return fail(Code::invalid, "a segment is empty or too large");
+  if (!is_copy && put.has_generation())
+    return fail(Code::invalid, "a new segment has no generation");
+  if (checksum(put.data()) != put.checksum())
+    return fail(Code::corrupt, "the segment was damaged on its way");
+  return check_generation(signer, owner, put);
+}
+
+Result<Digest> check_refill(Signer& signer, OwnerId owner, const pb::RefillSegment& refill) {
+  if (checksum(refill.data()) != refill.checksum())
+    return fail(Code::corrupt, "the refill was damaged on its way");
+  if (const auto summary = summary_signed_for(signer, owner, refill)) return *summary;
+  return not_signed(owner);
+}
+
+}  // namespace
+
+bool is_relayed(const pb::Request& request) {
+  return request.has_put_segment() || request.has_refill_segment() || request.has_put_catalog();
+}
+
+Precheck precheck(Signer& signer, uint64_t block_bytes, const pb::Request& request,
+                  bool is_from_peer) {
+  const OwnerId owner{request.owner()};
+  Precheck checked;
+  if (is_from_peer && is_relayed(request)) {
+    checked.is_signed = is_signed(signer, request);
+    if (!checked.is_signed) return checked;
+    checked.receipt = sign_receipt(signer, request.signature());
+  }
+  if (request.has_refill_segment()) {
+    const Result<Digest> summary = check_refill(signer, owner, request.refill_segment());
+    checked.contents = summary ? Result<>() : fail(summary);
+    checked.summary = summary.value_or(Digest{});
+  } else if (const bool is_copy = request.has_copy_segment();
+             is_copy || request.has_put_segment()) {
+    const pb::PutSegment& put = is_copy ? request.copy_segment() : request.put_segment();
+    checked.contents = check_segment(signer, owner, put, is_copy);
+    if (checked.contents) checked.blocks = cut_into_blocks(put.data(), block_bytes);
+  }
+  return checked;
+}
+
+}  // namespace tierswap

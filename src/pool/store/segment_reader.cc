@@ -1,0 +1,45 @@
+#include "pool/store/segment_reader.h"
+
+#include "base/rare_path.h"
+
+namespace tierswap {
+
+Task<std::optional<pb::Reply>> SegmentReader::try_read(const pb::Request& request) const {
+  const pb::ReadSegment& read = request.read_segment();
+  // A request with a signature may raise the fence.
+  if (request.has_signature() || read.salvage() || read.variant() != 0 || read.wants_signature() ||
+      read.length() > Nvm::kMaxShortReadBytes)
+    co_return std::nullopt;
+  const std::optional<Place> place = locate(request);
+  if (!place) co_return std::nullopt;
+  using enum Nvm::Cache;
+  auto data = co_await read_each(reader_, place->runs, read.uncached() ? bypassed : may_answer);
+  if (!data) co_return std::nullopt;
+  // Its extents may hold another owner's bytes by now.
+  if (const std::optional<Place> now = locate(request); !now || now->runs != place->runs) {
+    rare_path<"store: a segment or its owner goes during a read">();
+    co_return std::nullopt;
+  }
+  place->segment.apply_mask(read.offset(), *data);
+  pb::Reply reply;
+  *reply.mutable_generation() = encode(place->segment.generation);
+  reply.set_data(std::move(*data));
+  co_return reply;
+}
+
+std::optional<SegmentReader::Place> SegmentReader::locate(const pb::Request& request) const {
+  const OwnerId owner{request.owner()};
+  const ByteRange range{request.read_segment().offset(), request.read_segment().length()};
+  const auto lock = state_.lock_for_reads();
+  const auto fence = state_.fences().find(owner);
+  const auto found = state_.segments().find({owner, decode(request.read_segment().name())});
+  if (found == state_.segments().end() || state_.is_retired(owner) ||
+      (fence != state_.fences().end() && fence->second > Epoch{request.epoch()}))
+    return {};
+  const StoredSegment& segment = found->second;
+  if (!segment.variants.empty() || range.offset + range.length > segment.bytes) return {};
+  return Place{store_.on_disk(segment, range),
+               {.generation = segment.generation, .masked = segment.masked}};
+}
+
+}  // namespace tierswap

@@ -1,0 +1,34 @@
+// Answers an owner's short read on the thread of its connection, without waking the node's loop.
+// Each such thread has one. It is only a shortcut: it leaves every error and every unusual case to
+// the loop.
+//
+// It goes by the durable state. A fence or a drop that is still pending has not been acknowledged,
+// so a read that overlooks it is as good as one that came just before it.
+#pragma once
+
+#include "pool/store/segment_store.h"
+
+namespace tierswap {
+
+class SegmentReader {
+ public:
+  SegmentReader(const PoolState& state, const SegmentStore& store, Nvm::Reader reader)
+      : state_(state), store_(store), reader_(std::move(reader)) {}
+
+  // Only once the journal has been opened. The caller must be the request's owner.
+  Task<std::optional<pb::Reply>> try_read(const pb::Request& request) const;
+
+ private:
+  struct Place {
+    std::vector<ByteRange> runs;
+    StoredSegment segment;  // Only its generation and its mask.
+  };
+
+  std::optional<Place> locate(const pb::Request& request) const;
+
+  const PoolState& state_;
+  const SegmentStore& store_;
+  const Nvm::Reader reader_;
+};
+
+}  // namespace tierswap

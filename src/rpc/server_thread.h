@@ -1,0 +1,57 @@
+// The part of a Server that runs on one thread, and serves the connections of that thread. That may
+// be the server's own. The server's loop makes it and calls run(); all else happens on the thread,
+// which also destroys it, while the server's loop waits.
+#pragma once
+
+#include "io/remote_scope.h"
+#include "rpc/server.h"
+
+namespace tierswap {
+
+class Server::Thread {
+ public:
+  Thread(Server& server, Loop& loop);
+
+  void run(Callback callback);  // On the thread, in order.
+
+  void add(uint64_t session_id, Caller& caller, Connection& connection);
+  void remove(uint64_t session_id) { sessions_.erase(session_id); }
+
+ private:
+  struct Session {
+    Caller& caller;
+    Connection& connection;
+    bool heard = true;          // Since the last sweep.
+    uint64_t last_arrived = 0;  // The highest id of a whole request.
+  };
+
+  bool is_servers_own() const { return &loop_ == &server_.loop_; }
+  template <class T>
+  Task<T> on_servers_loop(Task<T> task);
+  Task<pb::Reply> handle_on_servers_loop(Task<pb::Reply> handler);
+  Task<> probe_servers_loop();
+
+  void acknowledge_progress(uint64_t session_id);
+  void receive(uint64_t session_id, const Bytes& message);
+  Task<> answer_ping(uint64_t session_id, uint64_t id);
+  Task<> serve(uint64_t session_id, pb::Request request, uint64_t bytes);
+  void send(uint64_t session_id, uint64_t id, pb::Reply reply);
+  void close(uint64_t session_id);
+  Task<> sweep_loop();
+
+  Server& server_;
+  Loop& loop_;
+  std::map<uint64_t, Session> sessions_;
+  Handler handler_;
+
+  // A probe brings the server's is_passing_on() to this thread, and shows that its loop still runs.
+  Time next_probe_;
+  Time probing_since_ = kNever;
+  Time passing_on_until_ = Time::min();
+  uint64_t calls_on_servers_loop_ = 0;
+
+  RemoteScope servers_loop_;
+  Scope scope_;
+};
+
+}  // namespace tierswap

@@ -19,6 +19,10 @@ class MemoryNvm final : public Nvm {
   // Leaves every read to read().
   void read_here(std::span<NvmRead> /*reads*/, Callback meanwhile) override { meanwhile(); }
   Future<Result<>> persist(std::vector<NvmWrite> writes) override;
+  void persist_apart(std::vector<NvmWrite> /*writes*/,
+                     std::function<void(Result<>)> /*done*/) override {
+    broken("only a pool node has a record log");
+  }
 
  private:
   std::span<char> range(uint64_t offset, uint64_t length) const;

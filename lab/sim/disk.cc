@@ -77,7 +77,12 @@ Result<Bytes> Disk::read_now(uint64_t offset, uint64_t length) {
 
 Future<Result<>> Disk::persist(std::vector<NvmWrite> writes) {
   const Promise<Result<>> done;
-  if (!process_.alive()) return done.future();
+  persist_apart(std::move(writes), [done](Result<> result) { done.set(std::move(result)); });
+  return done.future();
+}
+
+void Disk::persist_apart(std::vector<NvmWrite> writes, std::function<void(Result<>)> done) {
+  if (!process_.alive()) return;
   Time written = process_.now();
   for (const NvmWrite& write : writes) {
     ensure(write.offset % kSectorSize == 0 && write.data.size() % kSectorSize == 0,
@@ -87,12 +92,11 @@ Future<Result<>> Disk::persist(std::vector<NvmWrite> writes) {
     written = writing.pass(process_.now(), write.data.size());
   }
   const auto flight = in_flight_.insert(in_flight_.end(), std::move(writes));
-  process_.at(written + random_.stretch(write_latency), [this, done, flight] {
+  process_.at(written + random_.stretch(write_latency), [this, done = std::move(done), flight] {
     Result<> result = finish(*flight);
     in_flight_.erase(flight);
-    done.set(std::move(result));
+    done(std::move(result));
   });
-  return done.future();
 }
 
 // Linux has to read a block to change part of it, unless the block is in its cache. One that has

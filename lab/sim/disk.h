@@ -25,6 +25,7 @@ class Disk final : public Nvm {
   Future<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
   void read_here(std::span<NvmRead> reads, Callback meanwhile) override;
   Future<Result<>> persist(std::vector<NvmWrite> writes) override;
+  void persist_apart(std::vector<NvmWrite> writes, std::function<void(Result<>)> done) override;
 
   // What is being written and synced at this instant.
   const std::list<std::vector<NvmWrite>>& in_flight() const { return in_flight_; }

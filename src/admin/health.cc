@@ -32,10 +32,7 @@ constexpr ProblemKind kPoolNodeDown{
     "it is dead for good, see `tierswap pool rm`.",
     true};
 constexpr ProblemKind kPoolNodeBehind{
-    "POOL_NODE_CATCHING_UP",
-    "Keep the other pool nodes and etcd running until it is done. "
-    "Retire one that is dead for good with `tierswap pool rm`.",
-    true};
+    "POOL_NODE_CATCHING_UP", "Keep the other pool nodes and etcd running until it is done.", true};
 constexpr ProblemKind kPoolDiskFailed{
     "POOL_DISK_FAILED",
     "Stop the node and replace its disk. The other copies serve meanwhile, and are repaired.",
@@ -80,10 +77,7 @@ constexpr ProblemKind kStalled{"STALLED", "Fix any other problem first; then add
                                true};
 constexpr ProblemKind kPoolUnreachable{"POOL_UNREACHABLE",
                                        "Repair the network between the host and the pool."};
-constexpr ProblemKind kPeerUnheard{
-    "PEER_UNHEARD",
-    "Repair the network between those pool nodes. Until then, a host that loses its disk cannot "
-    "count on this one."};
+constexpr ProblemKind kPeerUnheard{"PEER_UNHEARD", "Repair the network between those pool nodes."};
 constexpr ProblemKind kNotUnderstood{"NOT_UNDERSTOOD",
                                      "The node acts as if that source were down. Run the release "
                                      "that wrote it, or see the runbook."};
@@ -146,19 +140,6 @@ const pb::PoolNodeStatus* status_of(const ClusterView& view, uint32_t id) {
   return found != view.pool_nodes.end() && found->second ? &*found->second : nullptr;
 }
 
-// A peer that has joined or rebooted gives an emptied node no catalogs until it has heard all of
-// its own peers.
-std::string waits_of_peers(const ClusterView& view, const pb::PoolNodeStatus& node) {
-  std::string waits;
-  for (const uint32_t id : node.unheard()) {
-    const pb::PoolNodeStatus* peer = status_of(view, id);
-    if (peer == nullptr || peer->awaited().empty()) continue;
-    waits += fmt::format("; {} must first hear from {}", node_name(PoolNodeId{id}),
-                         names_of(peer->awaited()));
-  }
-  return waits;
-}
-
 class ProblemFinder {
  public:
   explicit ProblemFinder(const ClusterView& view) {
@@ -169,7 +150,7 @@ class ProblemFinder {
     }
     for (const auto& [id, answer] : view.pool_nodes) {
       node_ = node_name(PoolNodeId{id});
-      answer ? examine(view, *answer) : report_down(view, id);
+      answer ? examine(view, *answer) : report(kPoolNodeDown, answer.error().message);
       if (answer && answer->state() == pb::PoolMember::ACTIVE) active_pool_nodes_.insert(id);
     }
     for (const auto& [id, answer] : view.hosts) {
@@ -211,19 +192,6 @@ class ProblemFinder {
       report(kWear, format_size(recent.pingpong_bytes()) +
                         " recently written to move pages back and forth");
     }
-  }
-
-  void report_down(const ClusterView& view, uint32_t id) {
-    report(kPoolNodeDown, view.pool_nodes.at(id).error().message);
-    std::vector<uint32_t> waiting;
-    for (const auto& [other, answer] : view.pool_nodes) {
-      if (answer && std::ranges::count(answer->awaited(), id) > 0) waiting.push_back(other);
-    }
-    if (waiting.empty()) return;
-    problems.back().advice += fmt::format(
-        " Until it is back or retired, a host that loses its disk cannot count on {}, which "
-        "started without hearing from it.",
-        names_of(waiting));
   }
 
   void report_waiting(const pb::ShardStatus& shard) {
@@ -308,9 +276,8 @@ class ProblemFinder {
       examine_links(view, node);
     } else {
       report(node.disk_has_failed() ? kPoolDiskFailed : kPoolNodeBehind,
-             "waiting for " + node.waiting_for() + waits_of_peers(view, node));
+             "waiting for " + node.waiting_for());
     }
-    report_roll_call(node.roll_call_waits_for());
     if (node.single_copy_bytes() > 0)
       report(kSingleCopies, format_size(node.single_copy_bytes()) + " has no second copy");
     if (exceeds(node.used_bytes(), tuning::kPoolFillingShare, node.capacity_bytes())) {

@@ -24,7 +24,6 @@ bool has_current_figure(const pb::ShardStatus& shard, const Survey& survey) {
 
 }  // namespace
 
-// A host of release 0.1.0 never tells the age of its inventory.
 bool awaits_inventory(const Survey& survey) {
   return std::ranges::any_of(survey.replies, [&](const auto& entry) {
     const pb::ShardStatus& shard = entry.second.host_status().shard();

@@ -337,8 +337,8 @@ Task<Result<>> Removal::check_second_copies(RemovalOrder order, Addresses pool) 
 }
 
 // A restored etcd may have forgotten a drain that only one pool node still remembers, because the
-// others have lost their disks. Retiring the node by force would make it count as one more lost
-// disk. That one node could have been broken into, so all others must answer, and none may know
+// others have lost their disks. Such a node needs no --force.
+// That one node could have been broken into, so all others must answer, and none may know
 // better. With --force, those that are said to have drained too need not answer, or two of them
 // would wait for each other.
 Task<Result<bool>> Removal::has_drained_unrecorded(RemovalOrder order, Addresses pool) {
@@ -376,8 +376,8 @@ Task<Result<bool>> Removal::has_drained_unrecorded(RemovalOrder order, Addresses
   co_return !outcome(reply) || reply.pool_node_status().state() == pb::PoolMember::LEFT;
 }
 
-// For a node of which etcd has no record. If it never joined, it held no catalog, and must not
-// count as a lost disk. But etcd may have been restored from before it joined, so this asks the
+// For a node of which etcd has no record. If it never joined, it holds nothing.
+// But etcd may have been restored from before it joined, so this asks the
 // nodes from which a host's recovery would learn of it: all but one. Returns whether it never
 // joined.
 Task<Result<bool>> Removal::record_if_never_joined(PoolNodeId id, Addresses pool) {

@@ -100,7 +100,7 @@ class StatusPoll {
       const Result<> answered = outcome(reply);
       if (answered) {
         note_expiry(name, peer->certificate_expiry());
-        view_.releases[name] = reply.release().empty() ? kFirstRelease : reply.release();
+        view_.releases[name] = reply.release();
         connections_[{name, address}] = std::move(peer);
         co_return reply;
       }

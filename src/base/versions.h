@@ -10,17 +10,17 @@ namespace tierswap {
 
 // Shown by `--version`, `status` and the metrics. CHANGELOG.md has a section for each release.
 inline constexpr const char* kRelease = "0.2.0";
-// The only release whose nodes do not name it in their answers.
+// The only release whose etcd members do not name it in their answers.
 inline constexpr const char* kFirstRelease = "0.1.0";
 
 // Messages between nodes. A node offers every version in this range, and the newest that both ends
 // know is used.
 inline constexpr uint32_t kProtocolVersion = 6;
-inline constexpr uint32_t kOldestProtocolVersion = 5;
+inline constexpr uint32_t kOldestProtocolVersion = 6;
 
 // Records in etcd. Each one carries the version that wrote it, and the oldest that may read it.
 inline constexpr uint32_t kRegistryVersion = 4;
-inline constexpr uint32_t kOldestRegistryReader = 3;
+inline constexpr uint32_t kOldestRegistryReader = 4;
 
 // Ends the error of every call to a node that runs, but shares no protocol with its caller.
 inline constexpr const char* kOtherReleaseAdvice = "run releases that share a protocol";

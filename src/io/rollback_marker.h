@@ -57,6 +57,8 @@ class RollbackMarker {
   virtual UnrecordedSlots& unrecorded() = 0;
   virtual Sent& sent() = 0;          // Likewise.
   virtual Unlisted& unlisted() = 0;  // Likewise.
+  // Likewise, for pool/witness/record_log.h. That uses it from any thread, under its own lock.
+  uint64_t& last_logged_batch() { return sent().settled_commits; }
 };
 
 }  // namespace tierswap

@@ -150,6 +150,9 @@ class Journal {
   std::optional<ExtentId> allocate();
   // For an extent that the applied state no longer uses. It is free a commit later.
   void release(ExtentId extent);
+  void set_aside(uint32_t extents) {
+    set_aside_ = extents;
+  }  // So many of the owner's hold no data.
   void on_extents_freed(std::function<void()> callback);
 
   uint64_t offset_of(ExtentId extent) const { return extents_.offset_of(extent); }
@@ -206,6 +209,7 @@ class Journal {
   bool may_grow_;
   uint32_t max_extents_;
   bool is_witnessed_;
+  uint32_t set_aside_ = 0;
   Extents extents_;
   FrameLog log_;
   pb::Superblock superblock_;

@@ -104,7 +104,7 @@ uint32_t Journal::free_extents() const {
 }
 
 uint32_t Journal::data_extents() const {
-  return extent_count() - std::min(log_budget(), extent_count());
+  return extent_count() - std::min(log_budget() + set_aside_, extent_count());
 }
 
 }  // namespace tierswap

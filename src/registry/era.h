@@ -2,10 +2,10 @@
 // from disks that nobody can confirm, before it answers any node. etcd's supervisor sees to that
 // (etcd/pending_era.h), and with an external etcd the operator does.
 //
-// A node then owes a *roll call*: it must hear from the pool, and note that in its DiskRecord. An
+// A host then owes a *roll call*: it must hear from the pool, and note that in its DiskRecord. An
 // era's ids are random, so no backup has such a note. Until the roll call, etcd alone records
-// nothing for that node. After a restore, a host that cannot vouch for its own disk also waits
-// before it starts. See host/recovery/roll_call.h and pool/recovery/roll_call.h.
+// nothing for that host. After a restore, a host that cannot vouch for its own disk also waits
+// before it starts. See lab/spec/ledger.md.
 //
 // An etcd that has never begun an era has zeros for both ids, as has a record without a roll call.
 // So nothing is owed there.

@@ -154,17 +154,6 @@ Task<Result<>> update_record(KeyValue& etcd, std::string key, std::function<void
 
 }  // namespace
 
-uint64_t handed_over_below(const pb::DiskRecord& record, PoolNodeId partner) {
-  if (std::ranges::count(record.handed_over_for_good(), std::to_underlying(partner)) > 0)
-    return UINT64_MAX;
-  const auto found = std::ranges::find(record.handed_over(), std::to_underlying(partner),
-                                       &pb::DiskRecord::HandOver::partner);
-  if (found != record.handed_over().end()) return found->below_term();
-  return std::cmp_less(std::to_underlying(partner), record.handed_over_by_number_size())
-             ? record.handed_over_by_number(static_cast<int>(partner))
-             : 0;
-}
-
 // A restored etcd issues numbers again, so a low number alone does not show an earlier run.
 bool may_have_run_since(const pb::DiskRecord& record, PoolNodeId node,
                         const std::vector<pb::SignedIncarnation>& departures) {

@@ -36,9 +36,8 @@ inline constexpr size_t kMaxStartsBytes = 32 * kBytesPerStart;
 // More would not fit a swap. A host's disk and its manifests name all of them.
 inline constexpr int kMaxFormerMachines = 96;
 // A node's record may name every pool node that the cluster has had, and must still fit a swap. So
-// no more numbers are given out, and only a few of a record's entries take the long form.
+// no more numbers are given out.
 inline constexpr uint32_t kMaxPoolNodeNumbers = 1000;
-inline constexpr int kMaxLongHandOvers = 32;
 
 // The pool's members, and the nodes that an operator has removed permanently.
 struct Roster {
@@ -57,8 +56,6 @@ inline CommitCounter counter_in(const pb::DiskRecord& record) {
           RunId{record.changed_in()}};
 }
 
-// Of a pool node's record; see pool/recovery/pairings.h.
-uint64_t handed_over_below(const pb::DiskRecord& record, PoolNodeId partner);
 // Whether a drained node's record may show a run after each of its departures among these. On an
 // old or empty disk, such a run can have shared catalogs that no drain has handed over.
 bool may_have_run_since(const pb::DiskRecord& record, PoolNodeId node,

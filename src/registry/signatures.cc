@@ -5,10 +5,8 @@
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
 #include "format/digest.h"
-#include "format/furthest_counter.h"
 #include "format/plain.h"
 #include "format/segment.h"
-#include "format/unchecked_counters.h"
 #include "registry/names.h"
 #include "registry/registry.h"
 
@@ -26,8 +24,7 @@ enum class Kind : uint8_t {
   generation,
   receipt,
   member,
-  incarnation,
-  departure,
+  departure = 11,
   floor,
 };
 
@@ -77,10 +74,8 @@ Bytes digest_of_put(const pb::Request& put) {
   google::protobuf::io::CopyingOutputStreamAdaptor stream(&sink);
   if (put.has_put_segment()) {
     encode_to(stream, put.put_segment());
-  } else if (put.has_refill_segment()) {
-    encode_to(stream, put.refill_segment());
   } else {
-    encode_to(stream, put.put_catalog());
+    encode_to(stream, put.refill_segment());
   }
   stream.Flush();
   return Bytes(view_of(sink.finish()));
@@ -111,8 +106,8 @@ Bytes statement(Kind kind, const Plain auto& fixed, ByteView rest = {}) {
   return Bytes(view_of(kind)).append(view_of(fixed)).append(rest);
 }
 
-Bytes statement(Claim claim, const pb::SignedIncarnation& made) {
-  return statement(claim == Claim::has_run ? Kind::incarnation : Kind::departure,
+Bytes statement(const pb::SignedIncarnation& made) {
+  return statement(Kind::departure,
                    std::array<uint64_t, 3>{made.node(), made.number(), made.nonce()},
                    made.starts());
 }
@@ -127,14 +122,6 @@ pb::HostSignature sign_digest(Signer& signer, Epoch epoch, Bytes digest) {
 
 bool covers(Signer& signer, OwnerId owner, const pb::HostSignature& signature, ByteView digest) {
   return signature.digest() == digest && proves_epoch(signer, owner, signature);
-}
-
-bool note_answer(Signer& signer, PoolNodeId node, std::string_view what, bool is_verified) {
-  const std::string source = fmt::format("{}'s copy of this host's {}", node_name(node), what);
-  const Result<> outcome =
-      is_verified ? Result<>()
-                  : fail(Code::corrupt, source + " lacks a signature that this build can verify");
-  return signer.unusable_answers.note(source, outcome).has_value();
 }
 
 }  // namespace
@@ -187,34 +174,6 @@ void sign(Signer& signer, Epoch epoch, pb::CommitCounter& counter) {
 bool is_signed(Signer& signer, OwnerId owner, const pb::CommitCounter& counter) {
   return covers(signer, owner, counter.signature(),
                 digest_without_signature(Kind::counter, counter));
-}
-
-std::optional<CommitCounter> signed_counter_in(Signer& signer, OwnerId owner,
-                                               const pb::Progress& progress) {
-  const auto is_own = [&](const auto& statement) { return is_signed(signer, owner, statement); };
-  if (progress.manifest().has_number() && !is_own(progress.manifest())) return {};
-  if (!std::ranges::all_of(progress.unchecked() | std::views::take(kMaxUncheckedCounters), is_own))
-    return {};
-  if (!progress.has_counter()) return CommitCounter{};
-  if (!is_signed(signer, owner, progress.counter())) return {};
-  if (progress.has_last_changed() && !is_signed(signer, owner, progress.last_changed())) return {};
-  if (progress.has_other_branch() && !is_signed(signer, owner, progress.other_branch())) return {};
-  return furthest_in(progress);
-}
-
-std::optional<CommitCounter> signed_counter_from(Signer& signer, OwnerId owner, PoolNodeId node,
-                                                 const pb::Progress& progress) {
-  const std::optional<CommitCounter> counter = signed_counter_in(signer, owner, progress);
-  note_answer(signer, node, "commit counter or manifest", counter.has_value());
-  return counter;
-}
-
-bool is_signed_answer(Signer& signer, OwnerId owner, PoolNodeId node, const pb::FenceReply& fence) {
-  return note_answer(
-      signer, node, "catalog, floor or manifest",
-      (!fence.has_catalog() || is_signed(signer, owner, fence.catalog())) &&
-          (!fence.floor().has_number() || is_signed(signer, owner, fence.floor())) &&
-          (!fence.manifest().has_number() || is_signed(signer, owner, fence.manifest())));
 }
 
 void sign(Signer& signer, pb::SealedManifest& manifest) {
@@ -295,22 +254,15 @@ bool is_signed(Signer& signer, const pb::PoolMember& member) {
                        statement(Kind::member, member.id(), member.address()), member.signature());
 }
 
-pb::SignedIncarnation sign_claim(Signer& signer, Claim claim, PoolNodeId node,
-                                 const pb::Incarnation& incarnation, ByteView starts) {
-  pb::SignedIncarnation made;
-  made.set_node(std::to_underlying(node));
-  made.set_number(incarnation.number());
-  made.set_nonce(incarnation.nonce());
-  made.set_starts(Bytes(starts));
-  made.set_signature(signer.sign(statement(claim, made)));
-  return made;
+void sign(Signer& signer, pb::SignedIncarnation& departure) {
+  departure.set_signature(signer.sign(statement(departure)));
 }
 
-bool proves(Signer& signer, Claim claim, const pb::SignedIncarnation& made) {
-  return made.signature().size() <= Signer::kMaxSignatureBytes &&
-         made.starts().size() <= kMaxStartsBytes &&
-         signer.verify(node_name(PoolNodeId{made.node()}), statement(claim, made),
-                       made.signature());
+bool is_signed(Signer& signer, const pb::SignedIncarnation& departure) {
+  return departure.signature().size() <= Signer::kMaxSignatureBytes &&
+         departure.starts().size() <= kMaxStartsBytes &&
+         signer.verify(node_name(PoolNodeId{departure.node()}), statement(departure),
+                       departure.signature());
 }
 
 }  // namespace tierswap

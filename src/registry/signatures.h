@@ -54,13 +54,6 @@ bool is_signed(Signer& signer, const pb::Request& put);
 // What fails its check is no evidence, and neither is the rest of what its source says: the missing
 // part may be the only trace of a write. The caller treats that source as silent.
 
-// What a pool node reports of a host's disk. Nothing, unless the host has signed all of it.
-std::optional<CommitCounter> signed_counter_in(Signer& signer, OwnerId owner,
-                                               const pb::Progress& progress);
-// For a starting host. These also note the outcome in `signer.unusable_answers`.
-std::optional<CommitCounter> signed_counter_from(Signer& signer, OwnerId owner, PoolNodeId node,
-                                                 const pb::Progress& progress);
-bool is_signed_answer(Signer& signer, OwnerId owner, PoolNodeId node, const pb::FenceReply& fence);
 // Fails unless the host has signed the record, or it has none of the fields that get signed.
 Result<pb::DiskRecord> verified(Signer& signer, OwnerId owner, const pb::DiskRecord& record);
 // For a host's own record. It also notes the outcome in `etcd.unusable_records`.
@@ -74,11 +67,9 @@ bool is_receipt(Signer& signer, const std::string& node, const pb::HostSignature
 void sign(Signer& signer, pb::PoolMember& member);
 bool is_signed(Signer& signer, const pb::PoolMember& member);
 
-// A pool node also signs that it has run in an incarnation, and that it has finished its drain in
-// one. Its peers show these when etcd has forgotten them.
-enum class Claim : uint8_t { has_run, has_left };
-pb::SignedIncarnation sign_claim(Signer& signer, Claim claim, PoolNodeId node,
-                                 const pb::Incarnation& incarnation, ByteView starts = {});
-bool proves(Signer& signer, Claim claim, const pb::SignedIncarnation& made);
+// A pool node also signs that it has finished its drain. Its peers show that when etcd has
+// forgotten.
+void sign(Signer& signer, pb::SignedIncarnation& departure);
+bool is_signed(Signer& signer, const pb::SignedIncarnation& departure);
 
 }  // namespace tierswap

@@ -39,8 +39,7 @@ class Host {
   Task<Done> publish() {
     for (uint64_t sent = 0; sent < segments_;) {
       pb::Request request;
-      request.mutable_put_catalog()->set_partner(1);
-      pb::CatalogUpdate& part = *request.mutable_put_catalog()->mutable_update();
+      pb::CatalogUpdate& part = *request.mutable_record_ledger()->mutable_catalog();
       if (sent > 0) {
         *part.mutable_base() = encode(TestOwner::name(catalogs_));
         *part.mutable_after() = encode(TestOwner::name(sent));

@@ -99,11 +99,6 @@ Task<pb::Reply> answer_while_starting(const PoolState& state, SegmentStore& stor
 Task<pb::Reply> OwnerDispatcher::answer(std::string caller, pb::Request request, Precheck checked) {
   const OwnerId owner{request.owner()};
   if (auto refusal = check_owner(state_, caller, owner)) co_return std::move(*refusal);
-  // A starting shard has no epoch yet, and may only ask how far its disk had come.
-  if (request.has_record_progress() && request.epoch() == 0) {
-    const CommitCounter disk = decode(request.record_progress());
-    co_return host_counters_.with_manifest(owner, co_await host_counters_.report(owner, disk));
-  }
   if (request.has_read_ledger() && request.epoch() == 0)
     co_return co_await ledgers_.read(owner, request.read_ledger());
   if (auto refusal = check_fence(fences_, request)) co_return std::move(*refusal);
@@ -116,7 +111,7 @@ Task<pb::Reply> OwnerDispatcher::dispatch(pb::Request request, Precheck checked)
   const OwnerId owner{request.owner()};
   if (request.has_relay()) {
     pb::Reply reply = co_await relay_.answer(std::move(request), std::move(checked));
-    co_return reply.has_catalog_number() ? reply : with_credit(owner, reply);
+    co_return with_credit(owner, reply);
   }
   switch (request.body_case()) {
     case pb::Request::kReadSegment:
@@ -132,11 +127,6 @@ Task<pb::Reply> OwnerDispatcher::dispatch(pb::Request request, Precheck checked)
     case pb::Request::kRefillSegment:
       co_return with_credit(
           owner, co_await segment_forwarder_.refill({}, std::move(request), std::move(checked)));
-    case pb::Request::kPutCatalog:
-      if (PoolNodeId{request.put_catalog().partner()} == membership_.self()) {
-        co_return invalid("a catalog's partner must be another node");
-      }
-      co_return co_await catalog_forwarder_.put({}, std::move(request));
     case pb::Request::kDropSegments:
       drop_segments(owner, request.drop_segments());
       co_return co_await commit_with_credit(owner);
@@ -150,20 +140,10 @@ Task<pb::Reply> OwnerDispatcher::dispatch(pb::Request request, Precheck checked)
         scrub_.suspect({owner, decode(name)});
       co_return {};
     case pb::Request::kRecordLedger:
-      co_return co_await ledgers_.record(owner, std::move(*request.mutable_record_ledger()));
+      co_return co_await ledgers_.record(owner, Epoch{request.epoch()},
+                                         std::move(*request.mutable_record_ledger()));
     case pb::Request::kReadLedger:
       co_return co_await ledgers_.read(owner, request.read_ledger());
-    case pb::Request::kFence:
-      co_return co_await fence(owner, decode(request.fence()));
-    case pb::Request::kRecordProgress:
-      co_return co_await host_counters_.record(owner, Epoch{request.epoch()},
-                                               request.record_progress());
-    case pb::Request::kRecordFloor:
-      if (const auto taken = host_counters_.record_floor(owner, request.record_floor()); !taken)
-        co_return error_reply(taken.error());
-      co_return co_await commit_with_credit(owner);
-    case pb::Request::kPutManifest:
-      co_return co_await host_counters_.put_manifest(owner, request.put_manifest());
     default:
       co_return invalid("a pool node takes no such request from a host");
   }
@@ -184,36 +164,8 @@ Task<pb::Reply> OwnerDispatcher::commit_with_credit(OwnerId owner) {
   co_return with_credit(owner, {});
 }
 
-Task<pb::Reply> OwnerDispatcher::fence(OwnerId owner, CatalogCursor cursor) {
-  co_await journal_.durable();
-  pb::Reply reply;
-  pb::FenceReply& fence = *reply.mutable_fence();
-  if (state_.catalogs().contains(owner)) {
-    pb::CatalogUpdate part = state_.catalog_of(owner).update_for(cursor);
-    *fence.mutable_catalog() = std::move(*part.mutable_catalog());
-    *fence.mutable_up_to() = part.up_to();
-  }
-  fence.set_incarnation(journal_.counter().incarnation);
-  fence.set_complete_since(state_.complete_since());
-  fence.set_catching_up(state_.catching_up() || catch_up_.has_unknown_gaps());
-  *fence.mutable_lacked_catalog() = encode(catch_up_.lacked_catalog(owner));
-  fence.set_nonce(state_.reboot_gaps().nonce());
-  fence.set_term(state_.pairings().term());
-  for (const auto& [peer, record] : state_.peer_counters()) *fence.add_witnessed() = record;
-  if (state_.manifests().contains(owner)) *fence.mutable_manifest() = state_.manifest_of(owner);
-  if (state_.floor_of(owner).has_number()) *fence.mutable_floor() = state_.floor_of(owner);
-  fence.set_has_segments(store_.used_by(owner) > 0);
-  for (const auto& [id, address] : membership_.others()) {
-    fence.add_peers(std::to_underlying(id));
-  }
-  co_return reply;
-}
-
 pb::Reply OwnerDispatcher::with_credit(OwnerId owner, pb::Reply reply) const {
   *reply.mutable_credit() = grants_.credit(owner);
-  // Until the peers have heard this incarnation, a restored registry may issue it again, and a
-  // catalog that named it would seem to be later than a loss in that second one.
-  if (state_.catching_up() || state_.has_open_gaps()) reply.mutable_credit()->clear_incarnation();
   reply.mutable_credit()->set_leaving(membership_.leaving());
   replicas_.report_outdated(owner, *reply.mutable_credit());
   replicas_.report_missed_peers(*reply.mutable_credit());
@@ -226,22 +178,10 @@ Task<pb::Reply> PeerDispatcher::answer(PoolNodeId caller, pb::Request request, P
   // host's put may rest on it.
   if (membership_.has_left(caller) && (!membership_.drains_again(caller) || is_relayed(request)))
     co_return retired(state_, node_name(caller));
-  // The journal takes parts of these as they are, and has room only for the fields that it knows.
-  request.mutable_inventory_version()->DiscardUnknownFields();
-  if (request.has_record_counter()) request.DiscardUnknownFields();
-  if (!witnesses_.admit(caller, request.inventory_version(), request.greeting())) {
-    pb::Reply refusal =
-        error_reply({Code::unreachable, "another process has served as " + node_name(caller)});
-    *refusal.mutable_superseded_by() = witnesses_.record_of(caller);
-    *refusal.mutable_proof_of_successor() = witnesses_.greeting_of(caller);
-    co_return refusal;
-  }
-  const bool is_greeted = request.has_greeting();
   Bytes receipt = std::move(checked.receipt);
   pb::Reply reply = co_await dispatch(caller, std::move(request), std::move(checked));
   if (outcome(reply) && !receipt.empty()) reply.set_receipt(std::move(receipt));
   *reply.mutable_inventory_version() = peers_.own_version();
-  if (is_greeted || !peers_.has_greeted(caller)) *reply.mutable_greeting() = peers_.greeting();
   co_return reply;
 }
 
@@ -260,35 +200,29 @@ Task<pb::Reply> PeerDispatcher::dispatch(PoolNodeId caller, pb::Request request,
       co_return co_await segment_forwarder_.accept(caller, std::move(request), std::move(checked));
     case pb::Request::kRefillSegment:
       co_return co_await segment_forwarder_.refill(caller, std::move(request), std::move(checked));
-    case pb::Request::kPutCatalog:
-    case pb::Request::kHandOverCatalog:
-      co_return co_await catalog_forwarder_.put(caller, std::move(request));
     case pb::Request::kReadSegment:
       // A check of a damaged copy reads the peers', so it must not set off a check there in turn.
       if (scrub_.damage({owner, decode(request.read_segment().name())}) != 0)
         co_return co_await read_segment(store_, owner, request.read_segment());
       co_return co_await read_segment(store_, scrub_, owner, request.read_segment());
-    case pb::Request::kReplicaQuery: {
-      pb::Reply reply = co_await reporter_.answer(decode(caller, request.inventory_version()),
-                                                  std::move(*request.mutable_replica_query()));
-      reply.mutable_replica_query()->set_min_term(pairings_.min_term(caller));
-      co_return reply;
-    }
-    case pb::Request::kListCatalogs:
-      co_return co_await catch_up_.list_catalogs(caller, request.list_catalogs());
-    case pb::Request::kListCounters:
-      co_return co_await host_counters_.list(caller);
-    case pb::Request::kRecordCounter:
-      co_return co_await rollback_check_.record(caller, request.record_counter());
+    case pb::Request::kReplicaQuery:
+      co_return co_await reporter_.answer(decode(caller, request.inventory_version()),
+                                          std::move(*request.mutable_replica_query()));
     case pb::Request::kUsageOfHost: {
       pb::Reply reply;
       *reply.mutable_host_usage() = borrowing_.usage_of(OwnerId{request.usage_of_host()});
       co_return reply;
     }
-    case pb::Request::kGetCatalog: {
+    case pb::Request::kReadLedger:
+      co_return co_await ledgers_.read(owner, request.read_ledger());
+    case pb::Request::kListLedgers: {
       pb::Reply reply;
-      *reply.mutable_catalog_part() =
-          state_.catalog_of(owner).update_for(decode(request.get_catalog()));
+      *reply.mutable_ledger_list() = ledger_repair_.list();
+      co_return reply;
+    }
+    case pb::Request::kListReservations: {
+      pb::Reply reply;
+      *reply.mutable_reservation_list() = catch_up_.reservations();
       co_return reply;
     }
     default:

@@ -13,15 +13,11 @@
 #include "pool/membership/peers.h"
 #include "pool/owners/fences.h"
 #include "pool/owners/grants.h"
-#include "pool/recovery/catch_up.h"
-#include "pool/recovery/host_counters.h"
-#include "pool/recovery/pairings.h"
-#include "pool/recovery/rollback_check.h"
 #include "pool/repair/replica_query.h"
 #include "pool/repair/scrub.h"
 #include "pool/store/pool_state.h"
 #include "pool/store/segment_store.h"
-#include "pool/witness/ledger_store.h"
+#include "pool/witness/catch_up.h"
 
 namespace tierswap {
 
@@ -35,22 +31,18 @@ Task<pb::Reply> answer_while_starting(const PoolState& state, SegmentStore& stor
 class OwnerDispatcher {
  public:
   OwnerDispatcher(Journal& journal, const PoolState& state, SegmentStore& store, Fences& fences,
-                  Grants& grants, const Membership& membership, HostCounters& host_counters,
-                  const CatchUp& catch_up, ReplicaTracker& replicas, Scrub& scrub,
-                  SegmentForwarder& segment_forwarder, CatalogForwarder& catalog_forwarder,
-                  HostRelay& relay, LedgerStore& ledgers)
+                  Grants& grants, const Membership& membership, ReplicaTracker& replicas,
+                  Scrub& scrub, SegmentForwarder& segment_forwarder, HostRelay& relay,
+                  LedgerStore& ledgers)
       : journal_(journal),
         state_(state),
         store_(store),
         fences_(fences),
         grants_(grants),
         membership_(membership),
-        host_counters_(host_counters),
-        catch_up_(catch_up),
         replicas_(replicas),
         scrub_(scrub),
         segment_forwarder_(segment_forwarder),
-        catalog_forwarder_(catalog_forwarder),
         relay_(relay),
         ledgers_(ledgers) {}
 
@@ -61,7 +53,6 @@ class OwnerDispatcher {
   Task<pb::Reply> dispatch(pb::Request request, Precheck checked);
   void drop_segments(OwnerId owner, const pb::DropSegments& drop);
   Task<pb::Reply> commit_with_credit(OwnerId owner);
-  Task<pb::Reply> fence(OwnerId owner, CatalogCursor cursor);
   pb::Reply with_credit(OwnerId owner, pb::Reply reply) const;
 
   Journal& journal_;
@@ -70,12 +61,9 @@ class OwnerDispatcher {
   Fences& fences_;
   Grants& grants_;
   const Membership& membership_;
-  HostCounters& host_counters_;
-  const CatchUp& catch_up_;
   ReplicaTracker& replicas_;
   Scrub& scrub_;
   SegmentForwarder& segment_forwarder_;
-  CatalogForwarder& catalog_forwarder_;
   HostRelay& relay_;
   LedgerStore& ledgers_;
 };
@@ -83,25 +71,21 @@ class OwnerDispatcher {
 class PeerDispatcher {
  public:
   PeerDispatcher(const PoolState& state, SegmentStore& store, Fences& fences,
-                 const Membership& membership, const Peers& peers, const Pairings& pairings,
-                 Witnesses& witnesses, HostCounters& host_counters, RollbackCheck& rollback_check,
-                 CatchUp& catch_up, Scrub& scrub, ReplicaReporter& reporter,
-                 SegmentForwarder& segment_forwarder, CatalogForwarder& catalog_forwarder,
+                 const Membership& membership, const Peers& peers, LedgerStore& ledgers,
+                 const LedgerRepair& ledger_repair, const CatchUp& catch_up, Scrub& scrub,
+                 ReplicaReporter& reporter, SegmentForwarder& segment_forwarder,
                  const Borrowing& borrowing)
       : state_(state),
         store_(store),
         fences_(fences),
         membership_(membership),
         peers_(peers),
-        pairings_(pairings),
-        witnesses_(witnesses),
-        host_counters_(host_counters),
-        rollback_check_(rollback_check),
+        ledgers_(ledgers),
+        ledger_repair_(ledger_repair),
         catch_up_(catch_up),
         scrub_(scrub),
         reporter_(reporter),
         segment_forwarder_(segment_forwarder),
-        catalog_forwarder_(catalog_forwarder),
         borrowing_(borrowing) {}
 
   Task<pb::Reply> answer(PoolNodeId caller, pb::Request request, Precheck checked);
@@ -114,15 +98,12 @@ class PeerDispatcher {
   Fences& fences_;
   const Membership& membership_;
   const Peers& peers_;
-  const Pairings& pairings_;
-  Witnesses& witnesses_;
-  HostCounters& host_counters_;
-  RollbackCheck& rollback_check_;
-  CatchUp& catch_up_;
+  LedgerStore& ledgers_;
+  const LedgerRepair& ledger_repair_;
+  const CatchUp& catch_up_;
   Scrub& scrub_;
   ReplicaReporter& reporter_;
   SegmentForwarder& segment_forwarder_;
-  CatalogForwarder& catalog_forwarder_;
   const Borrowing& borrowing_;
 };
 

@@ -12,32 +12,23 @@
 #include "pool/membership/silence_log.h"
 #include "pool/owners/retired_hosts.h"
 #include "pool/owners/upload_permits.h"
-#include "pool/recovery/catalog_repair.h"
-#include "pool/recovery/counter_import.h"
-#include "pool/recovery/roll_call.h"
 #include "pool/repair/repair.h"
 #include "pool/repair/verification.h"
 #include "pool/store/changes.h"
 #include "pool/store/disk_watch.h"
 #include "pool/store/segment_reader.h"
-#include "registry/disk_check.h"
+#include "pool/witness/boot.h"
 #include "registry/retirement_watch.h"
 #include "rpc/server.h"
 
 namespace tierswap {
 namespace {
 
-std::string names_of(const auto& nodes) {
-  std::vector<std::string> names;
-  for (const PoolNodeId node : nodes) names.push_back(node_name(node));
-  return fmt::format("{}", fmt::join(names, ", "));
-}
-
 // The parts that exist once the journal has been replayed, each after those that it uses. The
 // journal has been opened, and not yet started.
 struct Manager {
   Manager(Machine machine, Journal& journal, PoolState& state, SegmentStore& store,
-          DiskCheck& disk_check, const PoolNodeOptions& options)
+          RecordLog& record_log, const PoolNodeOptions& options)
       : loop(machine.loop),
         journal(journal),
         state(state),
@@ -46,22 +37,13 @@ struct Manager {
         fences(journal, state),
         grants(journal, state, store),
         catalogs(loop, machine.signer, journal, state, fences, grants),
-        ledgers(journal, state, store, catalogs),
+        ledgers(journal, state, store, fences, catalogs, record_log),
         retired_hosts(journal, state, store, fences, grants, catalogs),
         peers(machine, options.id, options.repair_after, [this] { return grants.room(); }),
-        membership(machine, journal, state, peers, options.id, options.advertise),
+        membership(machine, journal, state, options.id, options.advertise),
         silence_log(journal, state, peers),
-        pairings(journal, state),
-        witnesses(journal, state, membership, peers),
-        host_counters(journal, state, peers),
-        catch_up(loop, journal, state, store, fences, grants, catalogs, membership, peers, pairings,
-                 witnesses, host_counters, machine.etcd),
-        catalog_repair(loop, journal, state, membership, peers, pairings, witnesses, catch_up,
-                       machine.etcd),
-        rollback_check(loop, journal, state, membership, peers, witnesses, pairings, host_counters,
-                       catch_up),
-        third_record(loop, journal, state, peers, disk_check),
-        roll_call(loop, state, membership, peers, witnesses, catch_up, disk_check),
+        ledger_repair(loop, journal, state, catalogs, ledgers, membership, peers),
+        catch_up(machine, journal, state, store, grants, peers, ledger_repair),
         replicas(loop, state, store, peers),
         rebalancer(membership, store, grants, peers, replicas),
         scrub(loop, journal, state, store, grants, peers, replicas, options.scrub_interval),
@@ -70,36 +52,30 @@ struct Manager {
         copier(loop, store, peers, scrub,
                copy_bytes_per_second(grants.capacity(), options.min_copy_bytes_per_second)),
         repair(loop, store, membership, peers, replicas, rebalancer, query, copier),
-        drain(machine, journal, state, store, membership, peers, witnesses, catch_up, scrub,
-              repair),
+        drain(machine, store, membership, ledger_repair, scrub, repair),
         segment_forwarder(loop, journal, state, store, fences, grants, membership, peers, replicas,
                           rebalancer, scrub),
-        catalog_forwarder(journal, catalogs, membership, peers, pairings, third_record),
         borrowing(state, store, grants, peers),
         permits(loop, [this] { return peers.reachable(); }),
-        host_relay(store, membership, peers, witnesses, replicas, segment_forwarder,
-                   catalog_forwarder),
-        owner_dispatcher(journal, state, store, fences, grants, membership, host_counters, catch_up,
-                         replicas, scrub, segment_forwarder, catalog_forwarder, host_relay,
-                         ledgers),
-        peer_dispatcher(state, store, fences, membership, peers, pairings, witnesses, host_counters,
-                        rollback_check, catch_up, scrub, reporter, segment_forwarder,
-                        catalog_forwarder, borrowing),
+        host_relay(store, membership, peers, replicas, segment_forwarder),
+        owner_dispatcher(journal, state, store, fences, grants, membership, replicas, scrub,
+                         segment_forwarder, host_relay, ledgers),
+        peer_dispatcher(state, store, fences, membership, peers, ledgers, ledger_repair, catch_up,
+                        scrub, reporter, segment_forwarder, borrowing),
         corruptions(loop, kRecentWindow, [this] { return scrub.ever_damaged(); }) {}
 
   void start() {
     const auto adopt_membership = [this] {
       peers.set_members(membership.others());
+      for (const uint32_t host : state.retired_hosts()) ledgers.bypass_log(OwnerId{host});
       retired_hosts.reclaim();
     };
     adopt_membership();
     silence_log.start();
     membership.follow(adopt_membership);
+    ledgers.start();
+    ledger_repair.start();
     catch_up.start();
-    host_counters.start();
-    rollback_check.start([this] { return catch_up_while_serving(); });
-    roll_call.start();
-    catalog_repair.start();
     disk_watch.start();
     scrub.start();
     repair.start();
@@ -112,45 +88,19 @@ struct Manager {
     while (!co_await membership.refresh() || !co_await catch_up.begin()) co_await retry.wait();
   }
 
-  Task<> catch_up_while_serving() {
-    co_await begin_catch_up();
-    co_await journal.durable();
-    peers.set_own_term(pairings.witnessed_term());
-    catch_up.start();
-  }
-
   // A node whose disk has failed answers as one that is starting. So its peers take it for down and
   // replace its copies, and hosts write elsewhere. But it still tries to read, and what a starting
   // host asks needs only a write.
   bool disk_prevents(const pb::Request& request) const {
     if (request.has_read_segment()) return false;
-    if (request.has_fence() || request.has_record_progress()) return disk_watch.syncs_hang();
+    if (request.has_read_ledger() || request.has_record_ledger()) return disk_watch.syncs_hang();
     return !disk_watch.fault().empty();
-  }
-
-  // A peer that is down does not count here, although a recovery has to wait for it.
-  bool has_caught_up() const {
-    return !state.catching_up() && !state.is_unconfirmed() && !rollback_check.is_superseded() &&
-           std::ranges::none_of(peers.reachable(),
-                                [this](PoolNodeId peer) { return state.has_yet_to_hear(peer); });
   }
 
   std::string waiting_for() const {
     if (const std::string fault = disk_watch.fault(); !fault.empty())
       return "its disk, which " + fault;
-    if (rollback_check.is_superseded()) {
-      return "etcd, since its peers have heard another process under its name";
-    }
-    if (state.is_unconfirmed()) {
-      return names_of(rollback_check.awaited()) + " to confirm its disk, after a reboot";
-    }
-    if (!state.catching_up() && !rollback_check.awaited().empty()) {
-      return fmt::format("{}catalogs from {}, after a start",
-                         rollback_check.lacks_room() ? "room for " : "",
-                         names_of(rollback_check.awaited()));
-    }
-    if (!state.catching_up()) return drain.obstacle();
-    return fmt::format("catalogs from {}, after losing data", names_of(catch_up.unheard()));
+    return state.catching_up() ? "its peers, after losing data" : drain.obstacle();
   }
 
   Loop& loop;
@@ -169,14 +119,8 @@ struct Manager {
   Membership membership;
   SilenceLog silence_log;
 
-  Pairings pairings;
-  Witnesses witnesses;
-  HostCounters host_counters;
+  LedgerRepair ledger_repair;
   CatchUp catch_up;
-  CatalogRepair catalog_repair;
-  RollbackCheck rollback_check;
-  ThirdRecord third_record;
-  PoolRollCall roll_call;
 
   ReplicaTracker replicas;
   Rebalancer rebalancer;
@@ -188,14 +132,12 @@ struct Manager {
 
   Drain drain;
   SegmentForwarder segment_forwarder;
-  CatalogForwarder catalog_forwarder;
   Borrowing borrowing;
   UploadPermits permits;
   HostRelay host_relay;
   OwnerDispatcher owner_dispatcher;
   PeerDispatcher peer_dispatcher;
   WindowedCounter corruptions;
-  Scope importing;
 };
 
 }  // namespace
@@ -212,22 +154,16 @@ struct PoolNode::Parts {
         state(options.catalog_part_segments),
         journal(machine, state, journal_options(options, machine.nvm.size())),
         store(machine.loop, machine.nvm, journal, state),
-        disk_check(machine, journal, node_name(options.id)) {
-    disk_check.add_to_record = [this](pb::DiskRecord& record) {
-      record.set_complete_since(std::max(record.complete_since(), state.complete_since()));
-      manager->pairings.copy_to(record);
-      manager->third_record.copy_to(record);
-      record.set_certificate(options.certificate);
-    };
-    disk_check.on_published = [this] { manager->third_record.note_registry_answered(); };
-  }
+        record_log(machine, journal, state),
+        boot(machine, journal, state, options.id, options.certificate) {}
 
   Machine machine;
   const PoolNodeOptions options;
   PoolState state;
   Journal journal;
   SegmentStore store;
-  DiskCheck disk_check;
+  RecordLog record_log;
+  Boot boot;
   std::unique_ptr<Manager> manager;
   std::atomic<bool> serves_reads_off_loop = false;  // No reply need say that it is starting.
   std::unique_ptr<Server> server;
@@ -238,9 +174,7 @@ struct PoolNode::Parts {
 
   Task<Result<>> claim_number();
   Task<> check_disk();
-  void draw_ids(bool has_rebooted, bool lost_data);
   Task<> join_pool();
-  Task<> succession_loop();
 };
 
 // Without a rollback marker, a start takes the number over from whichever process has it. So it
@@ -268,77 +202,14 @@ Task<Result<>> PoolNode::Parts::claim_number() {
 }
 
 Task<> PoolNode::Parts::check_disk() {
-  const CommitCounter disk = journal.counter();
-  const DiskVerdict verdict = co_await disk_check.examine(state.reboot_gaps().used_incarnation());
-  Membership& membership = manager->membership;
-  const bool is_new = verdict.incarnation != disk.incarnation;
-  // A first start that was cut short looks like a loss. But a node joins only after it has
-  // confirmed its disk, so one that never joined had nothing to lose. If the registry has only
-  // forgotten that it joined, its peers will say so.
-  if (verdict.lost_data && (machine.rollback_marker.read() || co_await membership.is_listed())) {
-    co_await manager->begin_catch_up();
-    manager->rollback_check.note_new_incarnation();
-    manager->rollback_check.note_data_loss();
-  } else if (is_new) {
-    manager->rollback_check.note_new_incarnation();
-    manager->rollback_check.note_reboot(disk, verdict.incarnation);
-  }
-  if (is_new) manager->host_counters.note_new_incarnation();
-  draw_ids(is_new, verdict.lost_data);
-  journal.set_incarnation(verdict.incarnation);
-  co_await journal.durable();
-  co_await disk_check.confirm();
-  manager->rollback_check.announce_incarnation();
-}
-
-// They join the commit that takes the incarnation, so no rollback marker confirms a disk without
-// them.
-void PoolNode::Parts::draw_ids(bool has_rebooted, bool lost_data) {
-  pb::Witness ids = state.witness();
-  ids.set_node(std::to_underlying(options.id));
-  if (has_rebooted || ids.boot() == 0) ids.set_boot(machine.loop.random() | 1);
-  if (lost_data || ids.disk() == 0) ids.set_disk(machine.loop.random() | 1);
-  journal.append(pool_change::witness(ids));
-}
-
-// If the process that the peers have heard is this one's successor, the registry knows of it, and
-// confirm() stops this one. Otherwise the registry has gone back, and this disk lacks what that
-// process did.
-//
-// The need for a higher incarnation is durable before the registry issues one. A restart in between
-// would otherwise take that incarnation for a successor's.
-Task<> PoolNode::Parts::succession_loop() {
-  RollbackCheck& rollback_check = manager->rollback_check;
-  for (;;) {
-    const pb::PeerCounter other = co_await rollback_check.until_superseded();
-    serves_reads_off_loop = false;
-    co_await disk_check.confirm(/*insist=*/true);
-    rare_path<"pool node: its incarnation had been used before">();
-    co_await manager->begin_catch_up();
-    rollback_check.note_data_loss();
-    rollback_check.note_need_for_incarnation_above(other.latest().number());
-    // A joint loss that it has admitted meanwhile must outrank what older catalogs know of it.
-    if (state.complete_since() > other.complete_since())
-      journal.append(pool_change::complete_since(other.latest().number() + 1));
-    co_await journal.durable();
-
-    const DiskVerdict verdict = co_await disk_check.examine(other.latest().number());
-    rollback_check.note_new_incarnation();
-    manager->host_counters.note_new_incarnation();
-    journal.set_incarnation(verdict.incarnation);
-    co_await journal.durable();
-    co_await disk_check.confirm();
-    rollback_check.announce_incarnation();
-    manager->peers.set_own_term(manager->pairings.witnessed_term());
-    manager->catch_up.start();
-    serves_reads_off_loop = true;
-  }
+  const bool has_whole_log = co_await record_log.open();
+  manager->ledgers.fold_log();
+  if (co_await boot.examine(has_whole_log)) co_await manager->begin_catch_up();
+  co_await boot.commit();
 }
 
 Task<> PoolNode::Parts::join_pool() {
   Membership& membership = manager->membership;
-  // A new node lacks what hosts recorded before it came, just as if it had lost that.
-  if (!state.members().contains(options.id)) manager->host_counters.note_data_loss();
   Retry retry(machine.loop, tuning::kPoolNodeRegistryRetry);
   while (!membership.has_joined()) {
     const bool refreshed = (co_await membership.refresh()).has_value();
@@ -353,12 +224,16 @@ class PoolNode::ConnectionHandler {
       : node_(node),
         parts_(*node.parts_),
         on_loop_(std::move(on_loop)),
-        reader_(parts_.state, parts_.store, parts_.machine.nvm.reader_for(thread)) {}
+        reader_(parts_.state, parts_.store, parts_.machine.nvm.reader_for(thread)),
+        log_writer_(node.parts_->record_log, thread) {}
 
   Task<pb::Reply> answer(std::string caller, pb::Request request) {
     if (request.has_read_segment() && !request.has_relay() && parts_.serves_reads_off_loop &&
         caller == host_name(OwnerId{request.owner()})) {
       if (auto reply = co_await reader_.try_read(request)) co_return std::move(*reply);
+    }
+    if (request.has_record_ledger() && caller == host_name(OwnerId{request.owner()})) {
+      if (auto reply = co_await log_writer_.try_record(request)) co_return std::move(*reply);
     }
     Precheck checked = precheck(parts_.machine.signer, pool_extent_bytes(parts_.machine.nvm.size()),
                                 request, node_named(caller).has_value());
@@ -371,6 +246,7 @@ class PoolNode::ConnectionHandler {
   const Parts& parts_;
   const Server::OnLoop on_loop_;
   const SegmentReader reader_;
+  RecordLog::Writer log_writer_;
 };
 
 PoolNode::PoolNode(Machine machine, PoolNodeOptions options)
@@ -380,7 +256,7 @@ PoolNode::PoolNode(Machine machine, PoolNodeOptions options)
 PoolNode::~PoolNode() { parts_->server.reset(); }
 
 Task<Result<>> PoolNode::start() {
-  auto& [machine, options, state, journal, store, disk_check, manager, serves_reads_off_loop,
+  auto& [machine, options, state, journal, store, record_log, boot, manager, serves_reads_off_loop,
          server, has_read_disk, has_started, started_at, scope] = *parts_;
   RetirementWatch retirement(machine, node_name(options.id));
   co_await retirement.first_check();
@@ -396,10 +272,10 @@ Task<Result<>> PoolNode::start() {
   has_read_disk = true;
 
   if (const auto own = co_await parts_->claim_number(); !own) co_return own;
-  if (const auto intact = co_await disk_check.consult_registry(); !intact) co_return intact;
+  if (const auto intact = co_await boot.check_for_damage(); !intact) co_return intact;
   co_await store.claim_extents();
-  manager = std::make_unique<Manager>(machine, journal, state, store, disk_check, options);
-  disk_check.name_start(static_cast<uint32_t>(manager->peers.own_version().run()));
+  record_log.claim_extents();
+  manager = std::make_unique<Manager>(machine, journal, state, store, record_log, options);
   if (const auto started = co_await journal.start(); !started) co_return started;
   co_await parts_->check_disk();
   co_await parts_->join_pool();
@@ -410,10 +286,7 @@ Task<Result<>> PoolNode::start() {
             it.disk_watch.is_slow_to_commit()) &&
            it.disk_watch.fault().empty();
   };
-  manager->importing.spawn(import_counters_loop(machine, journal, state, manager->peers,
-                                                manager->host_counters, manager->witnesses));
   serves_reads_off_loop = true;
-  scope.spawn(parts_->succession_loop());
   has_started = true;
   started_at = machine.loop.now();
   co_return {};
@@ -431,9 +304,8 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request, Preche
   }
   // Many of these in one commit would outgrow the log, however little of them is kept. They wait
   // before any check, as if they had arrived later.
-  const bool is_large = request.has_put_catalog() || request.has_hand_over_catalog() ||
-                        request.has_put_manifest() || request.has_record_ledger();
-  while (is_large && parts_->has_started && parts_->journal.next_commit_is_full())
+  while (request.has_record_ledger() && parts_->has_started &&
+         parts_->journal.next_commit_is_full())
     co_await parts_->journal.durable();
   // So does a put that would take others' room.
   if (parts_->has_started && parts_->manager->borrowing.is_needed_for(request)) {
@@ -449,8 +321,7 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request, Preche
     reply = error_reply({Code::unreachable, "it is still reading its disk"});
     reply.set_is_starting(true);
   } else if (!parts_->has_started ||
-             (caller != "admin" && (parts_->manager->disk_prevents(request) ||
-                                    parts_->manager->rollback_check.is_superseded()))) {
+             (caller != "admin" && parts_->manager->disk_prevents(request))) {
     reply = co_await answer_while_starting(parts_->state, parts_->store, std::move(caller),
                                            std::move(request));
     reply.set_is_starting(true);
@@ -486,24 +357,25 @@ pb::PoolNodeStatus PoolNode::status() const {
   }
   const Manager& manager = *parts_->manager;
   status.set_disk_has_failed(!manager.disk_watch.fault().empty());
-  status.set_caught_up(parts_->has_started && !status.disk_has_failed() && manager.has_caught_up());
+  status.set_caught_up(parts_->has_started && !status.disk_has_failed() &&
+                       !manager.state.catching_up());
   status.set_waiting_for(parts_->has_started ? manager.waiting_for() : "etcd, to check its disk");
-  status.set_roll_call_waits_for(manager.roll_call.waiting_for());
   status.set_capacity_bytes(manager.grants.capacity());
   status.set_grantable_bytes(manager.grants.grantable());
   status.set_granted_bytes(manager.grants.granted());
   status.set_used_bytes(manager.store.used());
   status.set_single_copy_bytes(manager.replicas.single_copy_bytes());
-  status.set_nvm_written_bytes(manager.journal.written_bytes());
+  status.set_nvm_written_bytes(manager.journal.written_bytes() +
+                               parts_->record_log.written_bytes());
   status.set_repaired_bytes(manager.repair.repaired_bytes());
   status.set_corrupt_segments(manager.scrub.ever_damaged());
   status.set_damaged_segments(manager.scrub.damaged_segments());
   status.mutable_recent()->set_corruptions(manager.corruptions.recent());
   for (const auto& [id, address] : manager.membership.others())
     status.add_peers(std::to_underlying(id));
-  for (const PoolNodeId id : manager.rollback_check.awaited())
-    status.add_awaited(std::to_underlying(id));
-  for (const PoolNodeId id : manager.catch_up.unheard()) status.add_unheard(std::to_underlying(id));
+  for (const PoolNodeId id : manager.peers.all()) {
+    if (!manager.peers.has_ever_answered(id)) status.add_awaited(std::to_underlying(id));
+  }
   status.set_has_just_started(parts_->started_at > manager.loop.now() - tuning::kPeerLinkGrace);
   status.set_run(manager.peers.own_version().run());
   for (const InventoryVersion partner : manager.replicas.versions_in_use()) {
@@ -518,7 +390,7 @@ pb::PoolNodeStatus PoolNode::status() const {
         pb::SignedIncarnation& seen = *status.add_seen_departures() = member.departure();
         seen.clear_signature();
       }
-    } else if (!manager.state.catching_up() && manager.state.peer_counters().contains(id)) {
+    } else if (manager.state.recovery_phase() == pb::WHOLE) {
       status.add_seen_staying(member.id());
     }
   }

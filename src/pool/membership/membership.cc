@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "io/retry.h"
 #include "pool/membership/tuning.h"
 #include "pool/store/changes.h"
 #include "registry/retirement_watch.h"
@@ -10,13 +9,12 @@
 
 namespace tierswap {
 
-Membership::Membership(Machine machine, Journal& journal, const PoolState& state,
-                       const Peers& peers, PoolNodeId self, std::string address)
+Membership::Membership(Machine machine, Journal& journal, const PoolState& state, PoolNodeId self,
+                       std::string address)
     : machine_(machine),
       loop_(machine.loop),
       journal_(journal),
       state_(state),
-      peers_(peers),
       registry_(machine.etcd),
       self_(self),
       address_(std::move(address)) {}
@@ -24,14 +22,6 @@ Membership::Membership(Machine machine, Journal& journal, const PoolState& state
 bool Membership::has_joined() const {
   const auto own = state_.members().find(self_);
   return own != state_.members().end() && own->second.address() == address_;
-}
-
-Task<bool> Membership::is_listed() {
-  for (Retry retry(loop_, {.delay = tuning::kFirstRosterRefreshDelay});; co_await retry.wait()) {
-    if (const auto members = co_await registry_.pool_members()) {
-      co_return std::ranges::count(*members, std::to_underlying(self_), &pb::PoolMember::id) > 0;
-    }
-  }
 }
 
 Task<Result<>> Membership::refresh() {
@@ -60,7 +50,7 @@ Task<Result<>> Membership::refresh() {
   }
   choose_departures(*roster);
   // Nothing that was learnt is forgotten, so a registry that went backwards can neither hide a node
-  // that holds data nor bring back one that has left, for which every catch-up would wait for ever.
+  // that holds data nor bring back one that has left, for which hosts would wait for ever.
   for (pb::PoolMember& member : members) {
     if (const auto known = state_.members().find(PoolNodeId{member.id()});
         known != state_.members().end()) {
@@ -92,23 +82,11 @@ void Membership::choose_departures(Roster& roster) const {
     if (!has_left(id) && member.state() != pb::PoolMember::LEFT) continue;
     for (const pb::SignedIncarnation& departure : offered) {
       if (departure.node() == member.id() && departure.number() > member.departure().number() &&
-          proves(machine_.signer, Claim::has_left, departure)) {
+          is_signed(machine_.signer, departure)) {
         *member.mutable_departure() = departure;
       }
     }
   }
-}
-
-// One peer's word can only add a node to wait for. It cannot say that one has left.
-void Membership::add_if_unknown(const pb::PoolMember& named) {
-  if (state_.members().contains(PoolNodeId{named.id()}) || !is_signed(machine_.signer, named))
-    return;
-  pb::PoolMember member;
-  member.set_id(named.id());
-  member.set_address(named.address().substr(0, kMaxAddressBytes));
-  member.set_signature(named.signature());
-  journal_.append(pool_change::member(member));
-  has_changed_ = true;
 }
 
 bool Membership::has_forgotten_a_drain(const std::vector<pb::PoolMember>& listed) const {
@@ -166,10 +144,12 @@ Task<Result<>> Membership::announce(pb::PoolMember::State state) {
   member.set_address(address_);
   member.set_state(state);
   sign(machine_.signer, member);
-  // Before its start is complete, the node has no incarnation to name.
-  if (const pb::Incarnation& own = peers_.own_version().incarnation();
-      state == pb::PoolMember::LEFT && own.number() != 0) {
-    *member.mutable_departure() = sign_claim(machine_.signer, Claim::has_left, self_, own, starts);
+  if (state == pb::PoolMember::LEFT) {
+    pb::SignedIncarnation& departure = *member.mutable_departure();
+    departure.set_node(member.id());
+    departure.set_number(journal_.counter().incarnation);
+    departure.set_starts(starts);
+    sign(machine_.signer, departure);
   }
   const auto add_order_for = [&](PoolNodeId id) {
     const auto order = state_.orders().find({node_name(id), false});

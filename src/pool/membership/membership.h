@@ -14,21 +14,17 @@ namespace tierswap {
 
 class Membership {
  public:
-  Membership(Machine machine, Journal& journal, const PoolState& state, const Peers& peers,
-             PoolNodeId self, std::string address);
+  Membership(Machine machine, Journal& journal, const PoolState& state, PoolNodeId self,
+             std::string address);
 
   // Whether the journal already has this node as a member, at its present address.
   bool has_joined() const;
-  Task<bool> is_listed();  // In the registry, which it waits for.
 
   // Registers this node if need be, and journals what has changed in the registry. Stops the node
   // if it has been retired.
   Task<Result<>> refresh();
   // Keeps refreshing, and reports each change.
   void follow(std::function<void()> on_change);
-
-  // Journals a member that a peer has named, and that a restored registry may lack.
-  void add_if_unknown(const pb::PoolMember& named);
 
   // Tells the registry that this node holds nothing any more.
   Task<Result<>> leave();
@@ -55,7 +51,6 @@ class Membership {
   Loop& loop_;
   Journal& journal_;
   const PoolState& state_;
-  const Peers& peers_;
   Registry registry_;
   const PoolNodeId self_;
   const std::string address_;

@@ -6,7 +6,6 @@
 #include "pool/membership/tuning.h"
 #include "registry/order.h"
 #include "registry/retirement_watch.h"
-#include "registry/signatures.h"
 #include "rpc/server.h"
 
 namespace tierswap {
@@ -38,15 +37,6 @@ void Peers::set_members(const std::map<PoolNodeId, std::string>& addresses) {
     if (is_new) link->second.scope.spawn(heartbeat_loop(node, link->second));
   }
   changed_.notify();
-}
-
-void Peers::set_own_incarnation(const pb::Incarnation& own) {
-  *own_version_.mutable_incarnation() = own;
-  greeting_ = sign_claim(machine_.signer, Claim::has_run, self_, own);
-}
-
-bool Peers::has_greeted(PoolNodeId node) const {
-  return version_of(node) && links_.at(node).greeted_nonce == greeting_.nonce();
 }
 
 // A heartbeat is a replica query about no segment. Its answer has the peer's version and load.
@@ -89,29 +79,19 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
     co_return error_reply({Code::unreachable, node_name(node) + " is not a member of the pool"});
   }
   *request.mutable_inventory_version() = own_version_;
-  const uint64_t nonce = greeting_.nonce();
-  request.clear_greeting();
-  if (!has_greeted(node)) *request.mutable_greeting() = greeting_;
   const bool wants_reached = request.replica_query().wants_reached();
   pb::Reply reply = co_await found->second.peer.call_patiently(std::move(request), timeout);
   if (Code(reply.error_code()) == Code::retired) {
     if (retires(machine_.etcd.operator_key(), reply.retirement(), node_name(self_)))
       co_await halt_as_retired(machine_, node_name(self_));
-    seen_leave_by_.insert(node);
     // The reply may be passed on to a host, which must not take it to mean itself.
     co_return error_reply({Code::unreachable, reply.error_message()});
   }
-  if (!vet_(node, reply)) {
-    co_return error_reply({Code::unreachable, "another process has served as " + node_name(node) +
-                                                  " or as " + node_name(self_)});
-  }
-  reply.clear_greeting();
   found = links_.find(node);
   // If its disk has failed, it says so on the connection on which it last gave its version.
   if (found != links_.end() && reply.is_starting()) found->second.version_connection = 0;
   if (found == links_.end() || !reply.has_inventory_version()) co_return reply;
 
-  seen_leave_by_.erase(node);
   Link& link = found->second;
   const InventoryVersion version = decode(node, reply.inventory_version());
   if (is_absent(link) || link.version.run == 0) last_return_ = machine_.loop.now();
@@ -120,8 +100,6 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
   link.hearsay = {};
   if (version_of(node) != version) changed_.notify();
   link.version = version;
-  link.greeted_nonce = nonce;
-  link.term = reply.inventory_version().term();
   link.version_connection = link.peer.connections();
   link.heard_at = machine_.loop.now();
   if (reply.has_replica_query()) {
@@ -129,7 +107,6 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
     link.load = {said.used_bytes(), said.room_bytes(), said.single_copy_bytes(),
                  said.overdue_bytes(), said.refilling()};
     link.room_ratio = static_cast<double>(said.room_bytes()) / static_cast<double>(own_room_() + 1);
-    term_demanded_ = std::max(term_demanded_, said.min_term());
     if (wants_reached) note_hearsay(node, said);
   }
   co_return reply;
@@ -196,11 +173,6 @@ std::optional<InventoryVersion> Peers::version_of(PoolNodeId node) const {
   const Link& link = found->second;
   if (!link.peer.responsive() || link.peer.connections() != link.version_connection) return {};
   return is_absent(link) ? std::nullopt : std::optional(link.version);
-}
-
-uint64_t Peers::term_of(PoolNodeId node) const {
-  const auto found = links_.find(node);
-  return found == links_.end() ? 0 : found->second.term;
 }
 
 std::vector<PoolNodeId> Peers::all() const {

@@ -49,10 +49,6 @@ class Peers {
 
   void set_members(const std::map<PoolNodeId, std::string>& addresses);
 
-  // A reply that `vet` rejects counts as none. It is called for every reply.
-  using Vet = std::function<bool(PoolNodeId, const pb::Reply&)>;
-  void vet_replies(Vet vet) { vet_ = std::move(vet); }
-
   // Gives up within a second of the node falling silent. Stops this node if the answer is
   // the operator's order to retire it.
   Task<pb::Reply> call(PoolNodeId node, pb::Request request);
@@ -62,8 +58,6 @@ class Peers {
 
   std::vector<PoolNodeId> all() const;
   std::optional<InventoryVersion> version_of(PoolNodeId node) const;  // Only while it is reachable.
-  // Whether the peer refuses this node as one that has left. That is only its word.
-  bool has_seen_us_leave(PoolNodeId node) const { return seen_leave_by_.contains(node); }
   std::vector<PoolNodeId> reachable() const;
   std::set<PoolNodeId> present() const;                // Reachable or in doubt.
   Time last_return() const { return last_return_; }    // When a node last ceased to be absent.
@@ -95,17 +89,7 @@ class Peers {
   bool has_waited_in_earlier_runs() const { return has_waited_in_earlier_runs_; }
 
   const pb::InventoryVersion& own_version() const { return own_version_; }
-  void set_own_incarnation(const pb::Incarnation& own);
-  // This node's signed incarnation. It is large, so it is sent only while a peer may lack it.
-  const pb::SignedIncarnation& greeting() const { return greeting_; }
-  bool has_greeted(PoolNodeId node) const;
   void raise_own_version() { own_version_.set_revision(own_version_.revision() + 1); }
-
-  // See pool/recovery/pairings.h. Terms only rise, so one that was heard a while ago is a lower
-  // bound.
-  void set_own_term(uint64_t term) { own_version_.set_term(term); }
-  uint64_t term_of(PoolNodeId node) const;
-  uint64_t term_demanded() const { return term_demanded_; }  // Of this node, by any other.
 
   Signer& signer() const { return machine_.signer; }  // For checking what the peers pass on.
 
@@ -117,8 +101,6 @@ class Peers {
 
     InventoryVersion version;
     uint64_t version_connection = 0;  // On a later connection, the node may have restarted.
-    uint64_t greeted_nonce = 0;       // Of the last own incarnation that it has answered.
-    uint64_t term = 0;
     Time heard_at;
     Duration forgiven{};  // Its silence in earlier runs, beyond what `heard_at` counts.
     Hearsay hearsay;
@@ -139,11 +121,7 @@ class Peers {
   const PoolNodeId self_;
   const Duration absent_after_;
   std::function<uint64_t()> own_room_;
-  Vet vet_ = [](PoolNodeId, const pb::Reply&) { return true; };
   pb::InventoryVersion own_version_;
-  pb::SignedIncarnation greeting_;
-  std::set<PoolNodeId> seen_leave_by_;
-  uint64_t term_demanded_ = 0;
   Time last_return_{};
   bool has_waited_in_earlier_runs_ = false;
   std::vector<std::weak_ptr<const Time>> commit_calls_;  // When each open one began, in order.

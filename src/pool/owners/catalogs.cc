@@ -45,9 +45,15 @@ Result<> Catalogs::add(OwnerId owner, const pb::CatalogUpdate& update) {
     return fail(Code::conflict, "this node lacks the catalog's base; send the whole catalog");
   }
   if (const auto found = find_room(owner, state_.catalog_of(owner), update); !found) return found;
-  note_pending(owner, update);
-  journal_.append(pool_change::catalog(owner, update));
+  add_acknowledged(owner, update);
   return {};
+}
+
+void Catalogs::add_acknowledged(OwnerId owner, const pb::CatalogUpdate& difference) {
+  if (number_of(difference) <= highest(owner)) return;
+  if (highest(owner) <= highest_durable(owner)) pending_.erase(owner);
+  note_pending(owner, difference);
+  journal_.append(pool_change::catalog(owner, difference));
 }
 
 // A difference is checked against the durable catalog, so no other may be pending.
@@ -119,7 +125,7 @@ Result<> Catalogs::find_room(OwnerId owner, const HeldCatalog& target,
     if (other == owner && !is_draft) bytes += pending.bytes;
   }
   uint64_t& fitted = fitted_bytes_.try_emplace(owner, held.encoded_bytes()).first->second;
-  if (Journal::room_for_state(growth) <= grants_.room_for_catalog(owner)) {
+  if (has_room_for(owner, growth)) {
     if (!is_unfinished(update)) fitted = growth > 0 ? bytes : std::min(fitted, bytes);
     return {};
   }

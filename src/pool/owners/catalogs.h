@@ -29,6 +29,12 @@ class Catalogs {
   // it results in a catalog that the owner has signed.
   Result<> add_from_peer(OwnerId owner, const pb::CatalogUpdate& update);
 
+  // For a difference that has been acknowledged already, so that no lack of room may refuse it.
+  void add_acknowledged(OwnerId owner, const pb::CatalogUpdate& difference);
+  bool has_room_for(OwnerId owner, uint64_t growth) const {
+    return Journal::room_for_state(growth) <= grants_.room_for_catalog(owner);
+  }
+
   // Pending or durable. For a retired host it is above every number, so none of its catalogs is
   // taken in or looked for.
   Serial highest(OwnerId owner) const;

@@ -58,26 +58,16 @@ Bytes fence(OwnerId owner, Epoch epoch, const pb::HostSignature& proof) {
   });
 }
 
-Bytes progress(OwnerId owner, const pb::CommitCounter& counter) {
-  return encoded([&](auto& change) {
-    change.mutable_progress()->set_owner(std::to_underlying(owner));
-    *change.mutable_progress()->mutable_counter() = counter;
-  });
-}
-
 Bytes progress(const pb::PoolChange::Progress& held) {
   return encoded([&](auto& change) { *change.mutable_progress() = held; });
 }
 
-Bytes floor(OwnerId owner, const pb::CatalogFloor& floor) {
-  return encoded([&](auto& change) {
-    change.mutable_progress()->set_owner(std::to_underlying(owner));
-    *change.mutable_progress()->mutable_floor() = floor;
-  });
-}
-
 Bytes witness(const pb::Witness& ids) {
   return encoded([&](auto& change) { *change.mutable_witness() = ids; });
+}
+
+Bytes record_log(const pb::PoolChange::RecordLog& log) {
+  return encoded([&](auto& change) { *change.mutable_record_log() = log; });
 }
 
 Bytes head(OwnerId owner, const pb::SealedHead& head) {
@@ -100,26 +90,6 @@ Bytes signature_sample(OwnerId owner, uint32_t number, ByteView signature) {
     change.mutable_signature_sample()->set_number(number);
     change.mutable_signature_sample()->set_signature(Bytes(signature));
   });
-}
-
-Bytes pairings(const pb::Pairings& pairings) {
-  return encoded([&](auto& change) { *change.mutable_pairings() = pairings; });
-}
-
-Bytes reboot_gaps(const pb::RebootGaps& gaps) {
-  return encoded([&](auto& change) { *change.mutable_reboot_gaps() = gaps; });
-}
-
-Bytes peer_counter(const pb::PeerCounter& record) {
-  return encoded([&](auto& change) { *change.mutable_peer_counter() = record; });
-}
-
-Bytes peer_incarnation(const pb::SignedIncarnation& made) {
-  return encoded([&](auto& change) { *change.mutable_peer_incarnation() = made; });
-}
-
-Bytes counter_sync(const pb::CounterSync& sync) {
-  return encoded([&](auto& change) { *change.mutable_counter_sync() = sync; });
 }
 
 Bytes silent_peers(const PoolState::SilentPeers& silent) {
@@ -146,10 +116,6 @@ Bytes retired_host(uint32_t host) {
 
 Bytes recovery_phase(pb::RecoveryPhase recovery_phase) {
   return encoded([&](auto& change) { change.set_recovery_phase(recovery_phase); });
-}
-
-Bytes complete_since(uint32_t incarnation) {
-  return encoded([&](auto& change) { change.set_complete_since(incarnation); });
 }
 
 }  // namespace tierswap::pool_change

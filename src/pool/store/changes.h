@@ -13,23 +13,16 @@ Bytes adopt_draft(OwnerId owner);
 Bytes discard_draft(OwnerId owner);
 Bytes reservation(OwnerId owner, Reservation reservation);
 Bytes fence(OwnerId owner, Epoch epoch, const pb::HostSignature& proof);
-Bytes progress(OwnerId owner, const pb::CommitCounter& counter);
 Bytes progress(const pb::PoolChange::Progress& held);
-Bytes floor(OwnerId owner, const pb::CatalogFloor& floor);
 Bytes witness(const pb::Witness& ids);
+Bytes record_log(const pb::PoolChange::RecordLog& log);
 Bytes head(OwnerId owner, const pb::SealedHead& head);
 Bytes manifest(OwnerId owner, const pb::SealedManifest& manifest);
 Bytes signature_sample(OwnerId owner, uint32_t number, ByteView signature);
-Bytes pairings(const pb::Pairings& pairings);
-Bytes reboot_gaps(const pb::RebootGaps& gaps);
-Bytes peer_counter(const pb::PeerCounter& record);
-Bytes peer_incarnation(const pb::SignedIncarnation& made);
-Bytes counter_sync(const pb::CounterSync& sync);
 Bytes silent_peers(const PoolState::SilentPeers& silent);
 Bytes member(const pb::PoolMember& member);
 Bytes order(const pb::Order& order);
 Bytes retired_host(uint32_t host);
 Bytes recovery_phase(pb::RecoveryPhase recovery_phase);
-Bytes complete_since(uint32_t incarnation);
 
 }  // namespace tierswap::pool_change

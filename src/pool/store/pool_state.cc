@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <mutex>
 
-#include "format/furthest_counter.h"
-#include "format/unchecked_counters.h"
 #include "pool/store/changes.h"
 
 namespace tierswap {
@@ -39,6 +37,13 @@ uint64_t blocks_in(const StoredSegment& segment) {
   return segment.blocks.size() + 2 * segment.variants.size();
 }
 
+// Release 0.1.0 also kept what pool nodes knew of each other's disks.
+bool is_obsolete(const pb::PoolChange& change) {
+  const auto& unknown = pb::PoolChange::GetReflection()->GetUnknownFields(change);
+  return !unknown.empty() &&
+         pb::PoolChange::descriptor()->IsReservedNumber(unknown.field(0).number());
+}
+
 // The entry after `cursor`, which moves on to it.
 template <class Key, class Value>
 const std::pair<const Key, Value>* step(const std::map<Key, Value>& map,
@@ -63,16 +68,6 @@ const pb::PoolChange::Progress& PoolState::legacy_progress_of(OwnerId owner) con
 
 const pb::SealedHead& PoolState::head_of(OwnerId owner) const { return or_empty(heads_, owner); }
 
-CommitCounter PoolState::progress_of(OwnerId owner) const {
-  const auto found = progress_.find(owner);
-  return found == progress_.end() ? CommitCounter{} : furthest_in(found->second);
-}
-
-const pb::CatalogFloor& PoolState::floor_of(OwnerId owner) const {
-  const auto found = progress_.find(owner);
-  return found == progress_.end() ? pb::CatalogFloor::default_instance() : found->second.floor();
-}
-
 const pb::HostSignature& PoolState::fence_proof_of(OwnerId owner) const {
   return or_empty(fence_proofs_, owner);
 }
@@ -81,25 +76,9 @@ const pb::SealedManifest& PoolState::manifest_of(OwnerId owner) const {
   return or_empty(manifests_, owner);
 }
 
-bool PoolState::is_unconfirmed() const {
-  return !std::ranges::all_of(reboot_gaps_.gaps(), &pb::RebootGaps::Gap::is_confirmed);
-}
-
-bool PoolState::has_yet_to_hear(PoolNodeId peer) const {
-  return has_open_gaps() && std::ranges::count(reboot_gaps_.heard(), std::to_underlying(peer)) == 0;
-}
-
 const pb::Order* PoolState::retirement_of(const std::string& node) const {
   const auto found = orders_.find({node, true});
   return found == orders_.end() ? nullptr : &found->second;
-}
-
-bool PoolState::may_lack_members() const {
-  for (uint32_t listed_below = 0; const auto& [id, member] : members_) {
-    if (member.state() != pb::PoolMember::LEFT && member.id() > listed_below) return true;
-    ++listed_below;
-  }
-  return members_.size() < leavers() + 2;
 }
 
 uint32_t PoolState::leavers() const {
@@ -111,7 +90,6 @@ void PoolState::apply(ByteView encoded) {
   pb::PoolChange change;
   ensure(change.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())),
          "the journal returns the changes that it was given");
-  if (!change.has_peer_counter() && !change.has_peer_incarnation()) ++own_changes_;
   const size_t segments_to_free = tuning::kCatalogSegmentsFreedPerChange +
                                   change.catalog().update().catalog().segments_size() +
                                   change.draft().update().catalog().segments_size();
@@ -145,28 +123,13 @@ void PoolState::apply(ByteView encoded) {
     case pb::PoolChange::kWitness:
       witness_ = change.witness();
       return;
+    case pb::PoolChange::kRecordLog:
+      if (!change.record_log().extents().empty()) record_log_.Clear();
+      return record_log_.MergeFrom(change.record_log());
     case pb::PoolChange::kHead:
       return set_head(OwnerId{change.head().owner()}, change.head().head());
     case pb::PoolChange::kManifest:
       return set_manifest(OwnerId{change.manifest().owner()}, change.manifest().manifest());
-    case pb::PoolChange::kPeerCounter:
-      peer_counters_[PoolNodeId{change.peer_counter().node()}] = change.peer_counter();
-      return;
-    case pb::PoolChange::kPeerIncarnation: {
-      auto& kept = peer_incarnations_[PoolNodeId{change.peer_incarnation().node()}];
-      proof_bytes_ += change.peer_incarnation().signature().size() - kept.signature().size();
-      kept = change.peer_incarnation();
-      return;
-    }
-    case pb::PoolChange::kCounterSync:
-      counter_sync_ = change.counter_sync();
-      return;
-    case pb::PoolChange::kRebootGaps:
-      reboot_gaps_ = change.reboot_gaps();
-      return;
-    case pb::PoolChange::kPairings:
-      pairings_ = change.pairings();
-      return;
     case pb::PoolChange::kMember:
       proof_bytes_ += proof_bytes_of(change.member()) -
                       proof_bytes_of(members_[PoolNodeId{change.member().id()}]);
@@ -180,9 +143,6 @@ void PoolState::apply(ByteView encoded) {
     case pb::PoolChange::kRecoveryPhase:
       recovery_phase_ = change.recovery_phase();
       return;
-    case pb::PoolChange::kCompleteSince:
-      complete_since_ = std::max(complete_since_, change.complete_since());
-      return;
     case pb::PoolChange::kOrder:
       orders_[key_of(change.order())] = change.order();
       return;
@@ -191,7 +151,7 @@ void PoolState::apply(ByteView encoded) {
     case pb::PoolChange::kSignatureSample:
       return set_signature_sample(change.signature_sample());
     case pb::PoolChange::BODY_NOT_SET:
-      broken("the journal holds only changes that this format knows");
+      ensure(is_obsolete(change), "the journal holds only changes that this format knows");
   }
 }
 
@@ -228,36 +188,21 @@ void PoolState::set_fence(const pb::PoolChange::Fence& fence) {
   fence_proofs_[owner] = fence.proof();
 }
 
-// A counter that combined two would have no signature. So this keeps the two that furthest_of()
-// goes by: the highest, and the one that shows the latest change. A third may be of another branch.
+// A counter that combined two would have no signature. So this keeps the highest, and the one that
+// shows the latest change.
 void PoolState::raise_progress(const pb::PoolChange::Progress& change) {
   if (is_retired(OwnerId{change.owner()})) return;
   pb::PoolChange::Progress& held = progress_[OwnerId{change.owner()}];
-  const std::array all{&held.counter(),   &held.last_changed(),   &held.other_branch(),
-                       &change.counter(), &change.last_changed(), &change.other_branch()};
-  const auto last_change = [](const pb::CommitCounter* it) { return decode(*it).last_change(); };
-  const auto* highest = std::ranges::max(all, {}, [](const auto* it) { return decode(*it); });
-  const auto* last_changed = std::ranges::max(all, {}, last_change);
-  pb::PoolChange::Progress raised;
-  raised.set_owner(change.owner());
-  if (held.has_counter() || change.has_counter()) *raised.mutable_counter() = *highest;
-  if (held.has_floor()) *raised.mutable_floor() = held.floor();
-  if (decode(change.floor().number()) > decode(held.floor().number()))
-    *raised.mutable_floor() = change.floor();
-  if (last_change(last_changed) > last_change(highest))
-    *raised.mutable_last_changed() = *last_changed;
-  for (const pb::CommitCounter* other : all) {
-    if (is_other_branch(furthest_in(raised), decode(*other)) &&
-        last_change(other) > last_change(&raised.other_branch()))
-      *raised.mutable_other_branch() = *other;
+  proof_bytes_ -= held.ByteSizeLong();
+  held.set_owner(change.owner());
+  for (const pb::CommitCounter* it : {&change.counter(), &change.last_changed()}) {
+    if (decode(*it) > decode(held.counter())) *held.mutable_counter() = *it;
+    if (decode(*it).last_change() > decode(held.last_changed()).last_change())
+      *held.mutable_last_changed() = *it;
   }
-  *raised.mutable_unchecked() = held.unchecked();
-  for (const pb::CommitCounter& kept : change.unchecked())
-    keep_unchecked(*raised.mutable_unchecked(), kept);
-  // A piece of a checkpoint has the whole list, and any other change has one new counter.
-  if (change.unchecked().empty()) keep_unchecked(*raised.mutable_unchecked(), change.counter());
-  proof_bytes_ += raised.ByteSizeLong() - held.ByteSizeLong();
-  held = std::move(raised);
+  if (decode(change.floor().number()) > decode(held.floor().number()))
+    *held.mutable_floor() = change.floor();
+  proof_bytes_ += held.ByteSizeLong();
 }
 
 void PoolState::set_head(OwnerId owner, const pb::SealedHead& head) {
@@ -311,20 +256,10 @@ void PoolState::begin_checkpoint() {
 std::optional<Bytes> PoolState::next_checkpoint_piece() {
   if (!std::exchange(checkpointed_.recovery_phase, true))
     return pool_change::recovery_phase(recovery_phase_);
-  if (!std::exchange(checkpointed_.complete, true))
-    return pool_change::complete_since(complete_since_);
   if (!std::exchange(checkpointed_.witness, true)) return pool_change::witness(witness_);
-  if (!std::exchange(checkpointed_.pairings, true)) return pool_change::pairings(pairings_);
-  if (!std::exchange(checkpointed_.counter_sync, true))
-    return pool_change::counter_sync(counter_sync_);
-  if (!std::exchange(checkpointed_.reboot_gaps, true))
-    return pool_change::reboot_gaps(reboot_gaps_);
+  if (!std::exchange(checkpointed_.record_log, true)) return pool_change::record_log(record_log_);
   if (!std::exchange(checkpointed_.silent_peers, true) && !silent_peers_.empty())
     return pool_change::silent_peers(silent_peers_);
-  if (const auto* next = step(peer_counters_, checkpointed_.peer_counter))
-    return pool_change::peer_counter(next->second);
-  if (const auto* next = step(peer_incarnations_, checkpointed_.peer_incarnation))
-    return pool_change::peer_incarnation(next->second);
   if (const auto* next = step(members_, checkpointed_.member))
     return pool_change::member(next->second);
   if (const auto* next = step(orders_, checkpointed_.order))
@@ -382,12 +317,11 @@ uint64_t PoolState::checkpoint_bytes_for(uint64_t segments, uint64_t blocks) {
 }
 
 uint64_t PoolState::checkpoint_bytes() const {
-  const uint64_t entries =
-      3 + heads_.size() + reservations_.size() + fences_.size() + retired_hosts_.size() +
-      2 * orders_.size() + progress_.size() + 2 * peer_counters_.size() + reboot_gaps_.gaps_size() +
-      counter_sync_.heard_directly_size() + silent_peers_.size() + manifests_.size() +
-      peer_incarnations_.size() + signature_samples_.size();
-  return entries * kBytesPerEntry + checkpoint_bytes_for(segments_.size(), blocks_) +
+  const uint64_t entries = 4 + heads_.size() + reservations_.size() + fences_.size() +
+                           retired_hosts_.size() + 2 * orders_.size() + progress_.size() +
+                           silent_peers_.size() + manifests_.size() + signature_samples_.size();
+  return entries * kBytesPerEntry +
+         checkpoint_bytes_for(segments_.size(), blocks_ + record_log_.extents_size()) +
          refill_bytes_ + manifest_bytes_ + proof_bytes_ + catalogs_.checkpoint_bytes() +
          drafts_.checkpoint_bytes() + members_.size() * kBytesPerMember +
          heads_.size() * kMaxSealedHeadBytes;

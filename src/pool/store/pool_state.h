@@ -38,21 +38,15 @@ class PoolState : public Journaled {
   // is_retired().
   std::shared_lock<std::shared_mutex> lock_for_reads() const { return std::shared_lock(mutex_); }
 
+  const pb::PoolChange::RecordLog& record_log() const { return record_log_; }
   const Segments& segments() const { return segments_; }
   const std::set<SegmentKey>& segments_that_had_holes() const { return had_holes_; }
   const std::map<OwnerId, HeldCatalog>& catalogs() const { return catalogs_.all(); }
   const CatalogTable& drafts() const { return drafts_; }
   const std::map<OwnerId, Reservation>& reservations() const { return reservations_; }
   const std::map<OwnerId, Epoch>& fences() const { return fences_; }
-  const std::map<OwnerId, pb::PoolChange::Progress>& progress() const { return progress_; }
   const std::map<OwnerId, pb::SealedManifest>& manifests() const { return manifests_; }
-  const std::map<PoolNodeId, pb::PeerCounter>& peer_counters() const { return peer_counters_; }
-  using PeerIncarnations = std::map<PoolNodeId, pb::SignedIncarnation>;
-  const PeerIncarnations& peer_incarnations() const { return peer_incarnations_; }
   const SignatureSamples& signature_samples() const { return signature_samples_; }
-  const pb::CounterSync& counter_sync() const { return counter_sync_; }
-  const pb::RebootGaps& reboot_gaps() const { return reboot_gaps_; }
-  const pb::Pairings& pairings() const { return pairings_; }
   const std::map<PoolNodeId, pb::PoolMember>& members() const { return members_; }
   const SilentPeers& silent_peers() const { return silent_peers_; }
   // The operator's orders, by the node's name and by whether they retire it or drain it.
@@ -66,30 +60,14 @@ class PoolState : public Journaled {
   uint32_t catalog_part_segments() const { return catalogs_.part_segments(); }
   pb::RecoveryPhase recovery_phase() const { return recovery_phase_; }
   bool catching_up() const { return recovery_phase_ == pb::CATCHING_UP; }
-  uint32_t complete_since() const { return complete_since_; }
 
-  // The node has rebooted, and its peers have yet to confirm that its disk is not an old one.
-  bool is_unconfirmed() const;
-  // It is new or has rebooted, and may lack catalogs that it shared with a peer it has yet to hear.
-  bool has_open_gaps() const { return !reboot_gaps_.gaps().empty(); }
-  bool has_yet_to_hear(PoolNodeId peer) const;
-  // No pool has one member, and nodes are numbered in the order of their adding. So a list that has
-  // one, or skips a number, may be what is left after the registry was emptied.
-  bool may_lack_members() const;
   uint32_t leavers() const;  // How many members have left.
-  // How many members there are, with those that have left since the hosts' counters were copied.
-  uint32_t quorum_base() const { return members_.size() - counter_sync_.leavers_covered(); }
-  // Rises with every change but that of a peer's counter. If those counted, two idle nodes would
-  // record each other's counters for ever.
-  uint64_t own_changes() const { return own_changes_; }
 
   const HeldCatalog& catalog_of(OwnerId owner) const { return catalogs_.of(owner); }
   bool is_retired(OwnerId owner) const { return retired_hosts_.contains(host_of(owner)); }
   const pb::HostSignature& fence_proof_of(OwnerId owner) const;  // Empty if there is none.
-  CommitCounter progress_of(OwnerId owner) const;
   const pb::PoolChange::Progress& legacy_progress_of(
       OwnerId owner) const;                                    // As release 0.1.0 left it.
-  const pb::CatalogFloor& floor_of(OwnerId owner) const;       // Empty if there is none.
   const pb::SealedHead& head_of(OwnerId owner) const;          // Empty if there is none.
   const pb::SealedManifest& manifest_of(OwnerId owner) const;  // Empty if there is none.
   bool proves_dead(SegmentKey key) const { return catalog_of(key.owner).proves_dead(key.name); }
@@ -119,6 +97,7 @@ class PoolState : public Journaled {
 
   pb::Witness witness_;
   mutable std::shared_mutex mutex_;
+  pb::PoolChange::RecordLog record_log_;
   Segments segments_;
   std::set<SegmentKey> had_holes_;
   CatalogTable catalogs_;
@@ -129,20 +108,13 @@ class PoolState : public Journaled {
   std::map<OwnerId, pb::PoolChange::Progress> progress_;
   std::map<OwnerId, pb::SealedHead> heads_;
   std::map<OwnerId, pb::SealedManifest> manifests_;
-  std::map<PoolNodeId, pb::PeerCounter> peer_counters_;
-  PeerIncarnations peer_incarnations_;
   SignatureSamples signature_samples_;
-  pb::CounterSync counter_sync_;
-  pb::RebootGaps reboot_gaps_;
-  pb::Pairings pairings_;
   std::map<PoolNodeId, pb::PoolMember> members_;
   SilentPeers silent_peers_;
   Orders orders_;
   std::set<uint32_t> retired_hosts_;
   pb::RecoveryPhase recovery_phase_ = pb::WHOLE;
-  uint32_t complete_since_ = 0;
 
-  uint64_t own_changes_ = 0;
   uint64_t blocks_ = 0;
   uint64_t refill_bytes_ = 0;  // What generations and masks add to a checkpoint.
   uint64_t manifest_bytes_ = 0;
@@ -153,14 +125,9 @@ class PoolState : public Journaled {
   // How far the checkpoint has come.
   struct Checkpointed {
     bool recovery_phase = false;
-    bool complete = false;
     bool witness = false;
-    bool pairings = false;
-    bool counter_sync = false;
-    bool reboot_gaps = false;
+    bool record_log = false;
     bool silent_peers = false;
-    std::optional<PoolNodeId> peer_counter;
-    std::optional<PoolNodeId> peer_incarnation;
     std::optional<PoolNodeId> member;
     std::optional<Orders::key_type> order;
     std::optional<uint32_t> retired_host;

@@ -6,24 +6,27 @@
 
 namespace tierswap {
 
-Task<pb::Reply> LedgerStore::record(OwnerId owner, pb::LedgerRecord record) {
+Task<pb::Reply> LedgerStore::record(OwnerId owner, Epoch epoch, pb::LedgerRecord record) {
   if (record.head().ByteSizeLong() > kMaxSealedHeadBytes)
     co_return error_reply({Code::invalid, "the ledger's head is larger than any host makes"});
+  bypass_log(owner);
   pb::Reply reply;
   pb::LedgerReceipt& receipt = *reply.mutable_ledger_receipt();
   if (record.has_catalog()) receipt.set_refused_catalog(!catalogs_.add(owner, record.catalog()));
   if (record.has_manifest()) add(owner, record.manifest());
   if (record.has_head()) journal_.append(pool_change::head(owner, record.head()));
-  if (record.has_head() || record.has_catalog() || record.has_manifest())
-    co_await journal_.durable();
+  co_await journal_.durable();
   *receipt.mutable_witness() = state_.witness();
   *receipt.mutable_head() = state_.head_of(owner).number();
   *receipt.mutable_catalog() = encode(catalogs_.highest_durable(owner));
   *receipt.mutable_manifest() = state_.manifest_of(owner).number();
+  if (epoch == fences_.highest(owner) && !receipt.refused_catalog() && !state_.is_retired(owner))
+    log_.admit(owner, epoch, receipt, catalogs_.has_room_for(owner, log_.size()));
   co_return reply;
 }
 
 Task<pb::Reply> LedgerStore::read(OwnerId owner, pb::ReadLedger request) {
+  bypass_log(owner);
   co_await journal_.durable();
   pb::Reply reply;
   pb::LedgerCopy& copy = *reply.mutable_ledger_copy();
@@ -45,6 +48,31 @@ Task<pb::Reply> LedgerStore::read(OwnerId owner, pb::ReadLedger request) {
   }
   add_what_0_1_0_left(owner, copy);
   co_return reply;
+}
+
+Task<> LedgerStore::fold_loop() {
+  for (;;) {
+    co_await log_.until_fold_is_due();
+    fold_log();
+    co_await log_.trim();
+  }
+}
+
+// The log takes differences only while there is room for all that it can hold.
+void LedgerStore::fold_log() {
+  for (const auto& [owner, record] : log_.take_records()) {
+    fold(owner, record);
+    if (record.has_catalog() && !catalogs_.has_room_for(owner, log_.size())) bypass_log(owner);
+  }
+}
+
+void LedgerStore::fold(OwnerId owner, const pb::LedgerRecord& record) {
+  if (record.has_catalog()) catalogs_.add_acknowledged(owner, record.catalog());
+  if (record.has_head()) journal_.append(pool_change::head(owner, record.head()));
+}
+
+void LedgerStore::bypass_log(OwnerId owner) {
+  if (const auto record = log_.dismiss(owner)) fold(owner, *record);
 }
 
 void LedgerStore::add_what_0_1_0_left(OwnerId owner, pb::LedgerCopy& copy) const {

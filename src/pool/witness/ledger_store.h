@@ -7,29 +7,45 @@
 #pragma once
 
 #include "pool/owners/catalogs.h"
+#include "pool/witness/record_log.h"
 
 namespace tierswap {
 
 class LedgerStore {
  public:
   LedgerStore(Journal& journal, const PoolState& state, const SegmentStore& segments,
-              Catalogs& catalogs)
-      : journal_(journal), state_(state), segments_(segments), catalogs_(catalogs) {}
+              const Fences& fences, Catalogs& catalogs, RecordLog& log)
+      : journal_(journal),
+        state_(state),
+        segments_(segments),
+        fences_(fences),
+        catalogs_(catalogs),
+        log_(log) {}
+
+  void fold_log();  // Into the next commit.
+  // Folds this host's records alone, and sends its next one through the loop and its checks.
+  void bypass_log(OwnerId owner);
+  void start() { scope_.spawn(fold_loop()); }
 
   // Both have passed their owner's fence. A record takes effect before the first wait.
-  Task<pb::Reply> record(OwnerId owner, pb::LedgerRecord record);
+  Task<pb::Reply> record(OwnerId owner, Epoch epoch, pb::LedgerRecord record);
   Task<pb::Reply> read(OwnerId owner, pb::ReadLedger request);
 
   // Returns whether this manifest, or a higher one, is durable with the next commit.
   bool add(OwnerId owner, const pb::SealedManifest& manifest);
 
  private:
+  Task<> fold_loop();
+  void fold(OwnerId owner, const pb::LedgerRecord& record);
   void add_what_0_1_0_left(OwnerId owner, pb::LedgerCopy& copy) const;
 
   Journal& journal_;
   const PoolState& state_;
   const SegmentStore& segments_;
+  const Fences& fences_;
   Catalogs& catalogs_;
+  RecordLog& log_;
+  Scope scope_;
 };
 
 }  // namespace tierswap

@@ -1,0 +1,145 @@
+// Which starts of a pool node change its ids as a witness.
+#include <gtest/gtest.h>
+
+#include "pool/manager/test_pool.h"
+
+namespace tierswap {
+namespace {
+
+struct PoolBoot : testing::Test {
+  enum class Changed : uint8_t { nothing, boot, boot_and_disk };
+
+  Changed start() {
+    pool.start(0);
+    const pb::Witness former = std::exchange(ids, owner.read_ledger(0).witness());
+    if (ids.disk() == former.disk())
+      return ids.boot() == former.boot() ? Changed::nothing : Changed::boot;
+    EXPECT_NE(ids.boot(), former.boot());
+    return Changed::boot_and_disk;
+  }
+  pb::DiskRecord record() { return *pool.world.run(registry.disk("pool/0")); }
+  void commit() { owner.drop(0, 1); }
+
+  TestPool pool{2};
+  TestOwner owner{pool};
+  Registry registry{owner.computer.etcd};
+  sim::Computer& node = pool.nodes[0].computer;
+  pb::Witness ids = owner.read_ledger(0).witness();
+};
+
+TEST_F(PoolBoot, ARestartNeedsNoRegistryAndARebootTakesANewIncarnation) {
+  pool.world.etcd.down = true;
+  EXPECT_EQ(start(), Changed::nothing);
+  pool.world.etcd.down = false;
+  node.lose_power();
+  EXPECT_EQ(start(), Changed::boot);
+  EXPECT_EQ(record().incarnation(), 2);
+}
+
+TEST_F(PoolBoot, ARecordThatIsSpeltDifferentlyIsReplacedWithFewCalls) {
+  pool.kill(1);
+  pool.world.etcd.keys.at("disks/pool/0") += "\n";
+  commit();
+  pool.world.etcd.calls = 0;
+  pool.world.run_for(12s);
+  EXPECT_LT(pool.world.etcd.calls, 100);
+  EXPECT_EQ(counter_in(record()), node.rollback_marker.counter);
+}
+
+TEST_F(PoolBoot, TheRollbackMarkerNoticesOneMissingCommit) {
+  const sim::Image old = node.disk.durable();
+  commit();
+  pool.replace_disk(0, old);
+  EXPECT_EQ(start(), Changed::boot_and_disk);
+  EXPECT_EQ(start(), Changed::nothing);
+}
+
+TEST_F(PoolBoot, TheRegistryTellsDamageFromARollbackAfterAReboot) {
+  pool.world.run_for(1s);
+  const sim::Image before = node.disk.durable();
+  std::vector<uint64_t> copies;
+  node.disk.on_write = [&](const NvmWrite& write) { copies.push_back(write.offset); };
+  commit();
+  pool.world.run_for(2s);
+  node.lose_power();
+  // The seal's writes follow those of the two frames. With the seal, the disk alone would tell.
+  node.disk.restore(before);
+  copies.resize(2);
+  for (const uint64_t copy : copies) node.disk.spoil(copy, 2 * kSectorSize, sim::Damage::zeros);
+
+  node.disk.on_write = [](const NvmWrite&) { ADD_FAILURE() << "it wrote to the disk"; };
+  pool.boot(0);
+  EXPECT_TRUE(failed_with(pool.world.run(pool.nodes[0].running->start()), Code::corrupt));
+}
+
+TEST_F(PoolBoot, TheRegistryNoticesAfterARebootEvenIfItOnceForgot) {
+  const sim::Image old = node.disk.durable();
+  commit();
+  pool.world.run_for(2s);
+  pool.world.etcd.keys.clear();
+  pool.world.run_for(2s);
+  node.lose_power();
+  node.disk.restore(old);
+  EXPECT_EQ(start(), Changed::boot_and_disk);
+}
+
+TEST_F(PoolBoot, AnEmptyDiskHasAnotherIdThoughNothingRemembersTheNode) {
+  node.lose_power();
+  pool.replace_disk(0);
+  pool.world.etcd.keys.clear();
+  EXPECT_EQ(start(), Changed::boot_and_disk);
+}
+
+TEST_F(PoolBoot, ALossIsNoticedThoughTheNodeIsKilledAtAnyMomentOfItsStart) {
+  for (Duration uptime{}; uptime < 20ms; uptime += 100us) {
+    const sim::Image old = node.disk.durable();
+    commit();
+    pool.replace_disk(0, old);
+    pool.boot(0);
+    {
+      Scope starting;
+      starting.spawn([](PoolNode& it) -> Task<> {
+        std::ignore = co_await it.start();
+      }(*pool.nodes[0].running));
+      pool.world.run_for(uptime);
+      node.kill();
+    }
+    ASSERT_EQ(start(), Changed::boot_and_disk) << uptime.count();
+  }
+}
+
+TEST_F(PoolBoot, LostAnswersNeitherCostDataNorRepeatAnIncarnation) {
+  for (uint32_t last = 1, round = 0; round < 20; ++round) {
+    node.lose_power();
+    pool.world.etcd.flakiness = 0.5;
+    EXPECT_EQ(start(), Changed::boot);
+    pool.world.etcd.flakiness = 0;
+    const uint32_t taken = record().incarnation();
+    EXPECT_GT(taken, std::exchange(last, taken));
+  }
+}
+
+// With a restore, both processes get the same incarnation.
+TEST_F(PoolBoot, ASecondProcessHasOtherIdsAndStopsTheFirstOnceThatReachesEtcd) {
+  node.process.on_halt = [] {};
+  for (const bool is_restored : {true, false}) {
+    node.etcd.cut_off = true;
+    if (is_restored) pool.world.etcd.keys.erase("disks/pool/0");
+    TestPool::Node second(pool.world, 0, 16 * kMiB);
+    second.running = std::make_unique<PoolNode>(
+        second.computer.machine(), PoolNodeOptions{"test", PoolNodeId{0}, "other", "other"});
+    ASSERT_TRUE(pool.world.run(second.running->start()));
+    EXPECT_NE(record().boot(), ids.boot());
+
+    node.etcd.cut_off = false;
+    pool.world.run_for(5s);
+    EXPECT_TRUE(node.process.halted().value_or("").starts_with("another process has served as"));
+    EXPECT_FALSE(node.rollback_marker.counter);
+    EXPECT_TRUE(second.running->status().caught_up());
+    second.computer.kill();
+    start();
+  }
+}
+
+}  // namespace
+}  // namespace tierswap

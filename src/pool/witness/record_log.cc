@@ -1,0 +1,323 @@
+#include "pool/witness/record_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/rare_path.h"
+#include "io/salvage.h"
+#include "pool/store/changes.h"
+#include "pool/witness/record_ring.h"
+#include "pool/witness/tuning.h"
+
+namespace tierswap {
+namespace {
+
+constexpr uint64_t kFramingBytesPerRecord = 16;  // An upper bound.
+
+// Several records of one host as one. Its size is bounded by the segments that they change.
+class FoldedRecord {
+ public:
+  void add(pb::LedgerRecord& record) {
+    if (decode(record.head().number()) > decode(last_.head().number()))
+      last_.mutable_head()->Swap(record.mutable_head());
+    if (!record.has_catalog()) return;
+    pb::CatalogUpdate& update = *record.mutable_catalog();
+    for (const pb::Serial& name : update.removed()) segments_[decode(name)].reset();
+    for (pb::Catalog::Segment& segment : *update.mutable_catalog()->mutable_segments())
+      segments_[decode(segment.name())].emplace().Swap(&segment);
+    if (last_.has_catalog()) *update.mutable_base() = last_.catalog().base();
+    last_.mutable_catalog()->Swap(&update);
+  }
+
+  pb::LedgerRecord finish() {
+    if (!last_.has_catalog()) return std::move(last_);
+    pb::CatalogUpdate& update = *last_.mutable_catalog();
+    update.clear_removed();
+    update.mutable_catalog()->clear_segments();
+    for (auto& [name, segment] : segments_) {
+      if (segment) {
+        *update.mutable_catalog()->add_segments() = std::move(*segment);
+      } else {
+        *update.add_removed() = encode(name);
+      }
+    }
+    return std::move(last_);
+  }
+
+ private:
+  pb::LedgerRecord last_;
+  std::map<Serial, std::optional<pb::Catalog::Segment>> segments_;
+};
+
+bool is_difference_from(Serial held, const pb::CatalogUpdate& update) {
+  return has_base(update) && !continues_draft(update) && !is_unfinished(update) &&
+         decode(update.base()) <= held && held < number_of(update);
+}
+
+}  // namespace
+
+// The mutex guards all of it. It outlives the log while a write is under way.
+struct RecordLog::Shared : std::enable_shared_from_this<Shared> {
+  struct Admission {
+    Epoch epoch{};
+    bool takes_catalogs = false;
+    pb::LedgerReceipt receipt;  // True once `batch` is durable.
+    uint64_t batch = 0;
+  };
+
+  Shared(Machine machine, Signal& filled) : machine(machine), filled(&filled) {}
+
+  bool accept(OwnerId owner, Admission& host, pb::LedgerRecord& record, const Bytes& encoded);
+  void write_next_batch();
+  void end_write(const Result<>& written);
+  void wake_loop();
+  bool is_half_full() const { return 2 * ring.used() >= ring.size(); }
+
+  const Machine machine;
+  std::mutex mutex;
+  Signal* filled;  // Null once the log has gone.
+  bool is_closed = false;
+  std::map<OwnerId, Admission> admitted;
+  std::map<OwnerId, FoldedRecord> unfolded;
+  RecordRing ring;
+  uint64_t next_batch = 1;
+  pb::LoggedRecords next;
+  uint64_t next_bytes = 0;
+  bool is_writing = false;  // The batch before the next.
+  std::set<std::pair<uint64_t, Writer*>> waiting;
+  uint64_t written_bytes = 0;
+};
+
+bool RecordLog::Shared::accept(OwnerId owner, Admission& host, pb::LedgerRecord& record,
+                               const Bytes& encoded) {
+  if (encoded.empty()) return true;
+  const uint64_t bytes = next_bytes + encoded.size() + kFramingBytesPerRecord;
+  if (!ring.has_room_for(bytes)) return false;
+  if (record.has_catalog()) {
+    if (!host.takes_catalogs ||
+        !is_difference_from(decode(host.receipt.catalog()), record.catalog()))
+      return false;
+    *host.receipt.mutable_catalog() = record.catalog().catalog().number();
+  }
+  if (decode(record.head().number()) > decode(host.receipt.head()))
+    *host.receipt.mutable_head() = record.head().number();
+  host.batch = next_batch;
+  if (unfolded.empty()) wake_loop();
+  unfolded[owner].add(record);
+  next.add_owners(std::to_underlying(owner));
+  next.add_records(encoded);
+  next_bytes = bytes;
+  if (!is_writing) write_next_batch();
+  return true;
+}
+
+void RecordLog::Shared::write_next_batch() {
+  const bool was_half_full = is_half_full();
+  std::vector<NvmWrite> writes = ring.append(next_batch++, next);
+  if (is_half_full() && !was_half_full) wake_loop();
+  for (const NvmWrite& write : writes) written_bytes += write.data.size();
+  next.Clear();
+  next_bytes = 0;
+  is_writing = true;
+  machine.nvm.persist_apart(std::move(writes),
+                            [self = shared_from_this()](const Result<>& written) {
+                              const std::scoped_lock lock(self->mutex);
+                              if (!self->is_closed) self->end_write(written);
+                            });
+}
+
+// Later batches build on one that has failed, so the log then takes nothing more. The records that
+// wait for it go to the loop instead.
+void RecordLog::Shared::end_write(const Result<>& written) {
+  is_writing = false;
+  if (written) {
+    machine.rollback_marker.last_logged_batch() = next_batch - 1;
+  } else {
+    spdlog::warn("the record log is given up until a restart: {}", written.error().message);
+    is_closed = true;
+    admitted.clear();
+  }
+  while (!waiting.empty() && (is_closed || waiting.begin()->first < next_batch)) {
+    const auto [batch, writer] = waiting.extract(waiting.begin()).value();
+    writer->wake(batch, !is_closed);
+  }
+  if (next_bytes > 0 && !is_closed) write_next_batch();
+}
+
+void RecordLog::Shared::wake_loop() {
+  machine.loop.post_from_any_thread([self = shared_from_this()] {
+    if (self->filled) self->filled->notify();
+  });
+}
+
+RecordLog::Writer::Writer(RecordLog& log, Loop& thread) : log_(log.shared_), thread_(thread) {}
+
+RecordLog::Writer::~Writer() {
+  const std::scoped_lock lock(log_->mutex);
+  std::erase_if(log_->waiting, [this](const auto& it) { return it.second == this; });
+}
+
+Task<std::optional<pb::Reply>> RecordLog::Writer::try_record(pb::Request& request) {
+  pb::LedgerRecord& record = *request.mutable_record_ledger();
+  if (record.has_manifest() || record.head().ByteSizeLong() > kMaxSealedHeadBytes ||
+      !is_within_limits(record.catalog().catalog()))
+    co_return std::nullopt;
+  const Bytes encoded = record.SerializeAsString();
+  pb::Reply reply;
+  uint64_t batch = 0;
+  {
+    const std::scoped_lock lock(log_->mutex);
+    const auto found = log_->admitted.find(OwnerId{request.owner()});
+    if (found == log_->admitted.end() || found->second.epoch != Epoch{request.epoch()} ||
+        !log_->accept(found->first, found->second, record, encoded))
+      co_return std::nullopt;
+    *reply.mutable_ledger_receipt() = found->second.receipt;
+    batch = found->second.batch;
+    if (batch + (log_->is_writing ? 1 : 0) < log_->next_batch) co_return reply;
+    log_->waiting.emplace(batch, this);
+  }
+  if (co_await waiters_->emplace(batch, Promise<bool>())->second.future()) co_return reply;
+  record.ParseFromString(encoded);
+  co_return std::nullopt;
+}
+
+void RecordLog::Writer::wake(uint64_t batch, bool is_durable) {
+  thread_.post_from_any_thread([weak = std::weak_ptr(waiters_), batch, is_durable] {
+    const std::shared_ptr<Waiters> waiters = weak.lock();
+    while (waiters && waiters->contains(batch)) waiters->extract(batch).mapped().set(is_durable);
+  });
+}
+
+RecordLog::RecordLog(Machine machine, Journal& journal, const PoolState& state)
+    : machine_(machine),
+      journal_(journal),
+      state_(state),
+      filled_(machine.loop),
+      shared_(std::make_shared<Shared>(machine, filled_)) {}
+
+RecordLog::~RecordLog() {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->is_closed = true;
+  shared_->filled = nullptr;
+}
+
+void RecordLog::claim_extents() {
+  for (const uint32_t extent : state_.record_log().extents()) journal_.claim(ExtentId{extent});
+  journal_.set_aside(state_.record_log().extents_size());
+}
+
+// A disk that is too full for a log does without, until a later start.
+Task<bool> RecordLog::open() {
+  pb::PoolChange::RecordLog log = state_.record_log();
+  const bool is_whole = log.extents().empty() || co_await replay(log);
+  const uint64_t bytes = std::min(machine_.nvm.size() / tuning::kDiskBytesPerRecordLogByte,
+                                  tuning::kMaxRecordLogBytes);
+  const uint64_t wanted = divide_up(bytes, journal_.extent_bytes());
+  if (log.extents().empty() && journal_.free_extents() >= 2 * wanted) {
+    for (uint64_t taken = 0; taken < wanted; ++taken) {
+      if (const auto extent = journal_.allocate()) log.add_extents(std::to_underlying(*extent));
+    }
+    std::ranges::sort(*log.mutable_extents());
+    journal_.set_aside(wanted);
+  }
+  std::vector<uint64_t> offsets;
+  for (const uint32_t extent : log.extents())
+    offsets.push_back(journal_.offset_of(ExtentId{extent}));
+  log.set_key(machine_.loop.random());
+  log.set_first_batch(machine_.rollback_marker.last_logged_batch() + 1);
+  journal_.append(pool_change::record_log(log));
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->ring = RecordRing(std::move(offsets), journal_.extent_bytes(), log.key());
+  shared_->next_batch = log.first_batch();
+  co_return is_whole;
+}
+
+// The journal may have later catalogs than the first of these differences, which must not undo
+// them.
+Task<bool> RecordLog::replay(const pb::PoolChange::RecordLog& found) {
+  Bytes bytes;
+  for (const uint32_t extent : found.extents()) {
+    const uint64_t offset = journal_.offset_of(ExtentId{extent});
+    bytes += (co_await salvage(machine_.nvm, offset, journal_.extent_bytes())).bytes;
+  }
+  const std::map<uint64_t, pb::LoggedRecords> batches = RecordRing::scan(bytes, found);
+  uint64_t end = std::max(found.first_batch(), machine_.rollback_marker.last_logged_batch() + 1);
+  std::map<OwnerId, Serial> catalogs;
+  const std::scoped_lock lock(shared_->mutex);
+  for (const auto& [number, batch] : batches) {
+    rare_path<"record log: a batch is replayed">();
+    end = std::max(end, number + 1);
+    for (int i = 0; i < batch.owners_size(); ++i) {
+      const OwnerId owner{batch.owners(i)};
+      pb::LedgerRecord record;
+      record.ParseFromString(batch.records(i));
+      Serial& held = catalogs.try_emplace(owner, state_.catalog_of(owner).number()).first->second;
+      if (!is_difference_from(held, record.catalog())) record.clear_catalog();
+      held = std::max(held, number_of(record.catalog()));
+      shared_->unfolded[owner].add(record);
+    }
+  }
+  co_return batches.size() == end - found.first_batch();
+}
+
+// While it has records to fold, the next difference must follow those, whatever else the journal
+// has taken.
+void RecordLog::admit(OwnerId owner, Epoch epoch, const pb::LedgerReceipt& receipt,
+                      bool takes_catalogs) {
+  const std::scoped_lock lock(shared_->mutex);
+  if (shared_->is_closed) return;
+  if (shared_->unfolded.contains(owner)) {
+    *shared_->admitted.at(owner).receipt.mutable_manifest() = receipt.manifest();
+  } else {
+    shared_->admitted[owner] = {epoch, takes_catalogs, receipt};
+  }
+}
+
+std::optional<pb::LedgerRecord> RecordLog::dismiss(OwnerId owner) {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->admitted.erase(owner);
+  const auto taken = shared_->unfolded.extract(owner);
+  return taken ? std::optional(taken.mapped().finish()) : std::nullopt;
+}
+
+Task<> RecordLog::until_fold_is_due() {
+  const auto is_at_least = [this](uint64_t bytes) {
+    const std::scoped_lock lock(shared_->mutex);
+    return shared_->ring.used() + shared_->next_bytes >= bytes;
+  };
+  while (!is_at_least(1)) co_await filled_.wait();
+  const Time due = machine_.loop.now() + tuning::kRecordFoldInterval;
+  while (!is_at_least(size() / 2) && machine_.loop.now() < due) co_await filled_.wait(due);
+}
+
+RecordLog::Records RecordLog::take_records() {
+  std::unique_lock lock(shared_->mutex);
+  std::map<OwnerId, FoldedRecord> taken = std::exchange(shared_->unfolded, {});
+  first_unfolded_batch_ = shared_->next_batch;
+  lock.unlock();
+  Records records;
+  for (auto& [owner, folded] : taken) records[owner] = folded.finish();
+  return records;
+}
+
+Task<> RecordLog::trim() {
+  pb::PoolChange::RecordLog moved;
+  moved.set_first_batch(first_unfolded_batch_);
+  journal_.append(pool_change::record_log(moved));
+  co_await journal_.durable();
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->ring.free_before(moved.first_batch());
+}
+
+uint64_t RecordLog::size() const {
+  return state_.record_log().extents_size() * journal_.extent_bytes();
+}
+
+uint64_t RecordLog::written_bytes() const {
+  const std::scoped_lock lock(shared_->mutex);
+  return shared_->written_bytes;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,158 @@
+// Records that a pool node acknowledges from its record log, before its journal has them.
+#include <gtest/gtest.h>
+
+#include "pool/manager/test_pool.h"
+
+namespace tierswap {
+namespace {
+
+struct LoggedRecord : testing::Test {
+  LoggedRecord() { replace_catalog(); }
+
+  // Each of these gives the head and the catalog the next number.
+  pb::LedgerRecord next_record() {
+    pb::LedgerRecord record;
+    *record.mutable_head()->mutable_number() = encode(TestOwner::name(++number));
+    *record.mutable_catalog() = TestOwner::catalog(number);
+    return record;
+  }
+  void list(pb::LedgerRecord& record, uint64_t segment) {
+    pb::Catalog::Segment& entry = *record.mutable_catalog()->mutable_catalog()->add_segments();
+    *entry.mutable_name() = encode(TestOwner::name(segment));
+    entry.set_bytes(segments[segment] = number);
+  }
+  pb::LedgerRecord difference(uint64_t changed, uint64_t removed = 0) {
+    pb::LedgerRecord record = next_record();
+    *record.mutable_catalog()->mutable_base() = encode(TestOwner::name(number - 1));
+    if (segments.erase(removed) > 0)
+      *record.mutable_catalog()->add_removed() = encode(TestOwner::name(removed));
+    list(record, changed);
+    return record;
+  }
+  void replace_catalog() {
+    pb::LedgerRecord record = next_record();
+    for (const auto& [segment, bytes] : std::map(segments)) list(record, segment);
+    send(record);
+  }
+
+  void send(const pb::LedgerRecord& record) {
+    const pb::LedgerReceipt receipt = owner.record(0, record).ledger_receipt();
+    ASSERT_EQ(receipt.head().count(), number);
+    ASSERT_EQ(receipt.catalog().count(), number);
+  }
+  // Returns where it was written.
+  uint64_t send_to_the_log_alone() {
+    std::vector<uint64_t> offsets;
+    node.disk.on_write = [&](const NvmWrite& write) { offsets.push_back(write.offset); };
+    send(difference(1));
+    node.disk.on_write = nullptr;
+    EXPECT_EQ(offsets.size(), 1U);
+    return offsets.at(0);
+  }
+
+  testing::AssertionResult has_everything() {
+    const pb::LedgerCopy copy = owner.read_ledger(0);
+    std::map<uint64_t, uint32_t> held;
+    for (const auto& segment : copy.catalog().catalog().segments())
+      held[segment.name().count()] = segment.bytes();
+    if (copy.head().number().count() == number && held == segments &&
+        matches_digest(copy.catalog().catalog()) && copy.witness().disk() == ids.disk())
+      return testing::AssertionSuccess();
+    return testing::AssertionFailure() << "of " << number << " it has " << copy.ShortDebugString();
+  }
+  void expect_other_ids_after_a_start() {
+    pool.start(0);
+    const pb::Witness now = owner.read_ledger(0).witness();
+    EXPECT_NE(now.boot(), ids.boot());
+    EXPECT_NE(now.disk(), ids.disk());
+  }
+
+  TestPool pool{1};
+  TestOwner owner{pool};
+  sim::Computer& node = pool.nodes[0].computer;
+  const pb::Witness ids = owner.read_ledger(0).witness();
+  uint32_t number = 0;
+  std::map<uint64_t, uint32_t> segments;
+};
+
+TEST_F(LoggedRecord, OutlastsAKillAndAPowerCut) {
+  for (const bool loses_power : {false, true}) {
+    send_to_the_log_alone();
+    if (loses_power) node.lose_power();
+    pool.start(0);
+    EXPECT_TRUE(has_everything());
+    EXPECT_EQ(owner.read_ledger(0).witness().boot() != ids.boot(), loses_power);
+    replace_catalog();
+  }
+}
+
+TEST_F(LoggedRecord, IsShownToASuccessorWhoseFenceThenStopsTheNext) {
+  send_to_the_log_alone();
+  owner.epoch = make_epoch(2, 0);
+  EXPECT_TRUE(has_everything());
+  owner.epoch = kFirstEpoch;
+  EXPECT_TRUE(failed_with(outcome(owner.record(0, difference(1))), Code::fenced));
+  EXPECT_TRUE(failed_with(outcome(owner.record(0, {})), Code::fenced));
+}
+
+TEST_F(LoggedRecord, IsTakenFromNoOtherHost) {
+  TestOwner other(pool, 1);
+  other.id = owner.id;
+  pb::LedgerRecord record;
+  *record.mutable_head()->mutable_number() = encode(TestOwner::name(99));
+  EXPECT_TRUE(failed_with(outcome(other.record(0, record)), Code::invalid));
+  EXPECT_TRUE(has_everything());
+}
+
+TEST_F(LoggedRecord, IsMissedOnACopyOfTheDiskThatHasEveryCommit) {
+  const sim::Image earlier = node.disk.durable();
+  send_to_the_log_alone();
+  pool.replace_disk(0, earlier);
+  expect_other_ids_after_a_start();
+}
+
+TEST_F(LoggedRecord, IsMissedAfterARebootIfALaterOneSurvives) {
+  const uint64_t first = send_to_the_log_alone();
+  send_to_the_log_alone();
+  node.lose_power();
+  node.disk.flip_bit(first + 30);
+  expect_other_ids_after_a_start();
+}
+
+TEST_F(LoggedRecord, DoesNotUndoALaterCatalogInAReplay) {
+  send_to_the_log_alone();
+  replace_catalog();
+  send(difference(2));
+  pool.start(0);
+  EXPECT_TRUE(has_everything());
+}
+
+TEST_F(LoggedRecord, GoesToTheJournalIfItsWriteFails) {
+  bool is_first = true;
+  node.disk.on_write = [&](const NvmWrite&) {
+    node.disk.syncs_fail = std::exchange(is_first, false);
+  };
+  send(difference(1));
+  send(difference(2));
+  node.disk.on_write = nullptr;
+  node.lose_power();
+  pool.start(0);
+  EXPECT_TRUE(has_everything());
+}
+
+TEST_F(LoggedRecord, NoneIsLostThroughManyLapsFoldsAndCrashes) {
+  sim::Random& random = pool.world.random();
+  for (int round = 0; round < 200; ++round) {
+    for (uint64_t left = random.below(60); left > 0; --left) {
+      send(difference(1 + random.below(20), random.below(60)));
+      if (random.chance(0.03)) replace_catalog();
+      if (random.chance(0.03)) pool.world.run_for(1ms * random.below(150));
+    }
+    if (random.chance(0.5)) node.lose_power();
+    pool.start(0);
+    ASSERT_TRUE(has_everything()) << round;
+  }
+}
+
+}  // namespace
+}  // namespace tierswap

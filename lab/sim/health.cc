@@ -97,10 +97,6 @@ std::string owed_roll_call(Cluster& cluster) {
     const std::string key = "disks/" + node.name();
     return from_json<pb::DiskRecord>(key, json_at(key)).value_or(pb::DiskRecord()).roll_call();
   };
-  for (const PoolServer* server : cluster.pool()) {
-    if (!server->draining && is_restored_since(last_of(*server), era))
-      return server->name() + " owes a roll call: " + server->status().roll_call_waits_for();
-  }
   for (Host& host : cluster.hosts) {
     if (!is_of_era(last_of(host), era) || is_restored_since(last_of(host), era))
       return host.name() + " owes a roll call: " + host.shard().status().roll_call_waits_for();

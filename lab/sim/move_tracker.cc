@@ -45,7 +45,7 @@ void MoveTracker::on_request_to(const std::string& node, ByteView message) {
       moves_[{header.vm, header.page}] = {Phase::uploading, call, clock_.now()};
       offset += record_bytes(header.packed_bytes);
     }
-  } else if (request.has_put_catalog()) {
+  } else if (request.record_ledger().has_catalog()) {
     for (auto& [page, move] : moves_) {
       if (move.phase == Phase::cataloguing) move.awaited = call;
     }

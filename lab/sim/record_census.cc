@@ -2,6 +2,7 @@
 
 #include "format/plain.h"
 #include "pool/store/segment_store.h"
+#include "pool/witness/record_ring.h"
 #include "sim/computer.h"
 
 namespace tierswap::sim {
@@ -59,7 +60,23 @@ DiskContents RecordCensus::of_pool_disk(const Image& disk, uint64_t disk_bytes,
 CommitCounter RecordCensus::counter_on_pool_disk(const Image& disk, uint64_t disk_bytes,
                                                  const PoolNodeOptions& node, OwnerId host) {
   const auto state = state_on(disk, disk_bytes, node);
-  return state ? state->progress_of(host) : CommitCounter{};
+  if (!state) return {};
+  const Extents extents(disk_bytes, pool_extent_bytes(disk_bytes));
+  Bytes ring;
+  for (const uint32_t extent : state->record_log().extents())
+    ring += disk.read(extents.offset_of(ExtentId{extent}), extents.bytes());
+  pb::SealedHead last = state->head_of(host);
+  for (const auto& [number, batch] : RecordRing::scan(ring, state->record_log())) {
+    for (int i = 0; i < batch.owners_size(); ++i) {
+      pb::LedgerRecord record;
+      if (OwnerId{batch.owners(i)} == host && record.ParseFromString(batch.records(i)) &&
+          decode(record.head().number()) > decode(last.number()))
+        last = record.head();
+    }
+  }
+  pb::LedgerHead head;
+  head.ParseFromString(last.head());
+  return decode(head.counter());
 }
 
 }  // namespace tierswap::sim

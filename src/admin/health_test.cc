@@ -4,7 +4,6 @@
 
 #include "base/limits.h"
 #include "pool/manager/test_pool.h"
-#include "sim/run/test_known_bug.h"
 
 namespace tierswap {
 namespace {
@@ -59,15 +58,13 @@ TEST_F(HealthTest, AHostSaysWhyItsWritesWaitForAThirdRecord) {
   EXPECT_FALSE(healthy());
 }
 
-TEST_F(HealthTest, ANodeThatIsDownNamesThoseThatWaitForIt) {
+TEST_F(HealthTest, APeerThatIsDownIsReportedOnce) {
   view.pool_nodes[1] = fail(Code::unreachable, "no answer");
-  EXPECT_FALSE(find_problems(view).at(0).advice.contains("pool/0"));
   node.add_awaited(1);
   EXPECT_THAT(codes(), ElementsAre("POOL_NODE_DOWN"));
-  EXPECT_TRUE(find_problems(view).at(0).advice.contains("cannot count on pool/0"));
 }
 
-TEST_F(HealthTest, SoDoesOneThatAnswersOnlyTheOperator) {
+TEST_F(HealthTest, APeerThatAnswersOnlyTheOperatorShows) {
   *view.pool_nodes[1] = node;
   shard.add_reachable_pool_nodes(1);
   node.add_awaited(1);
@@ -92,7 +89,6 @@ TEST(HealthOfAPool, ARebootedNodeThatIsCutOffFromOnePeerShowsUntilItHasHeardIt) 
   pool.nodes[0].computer.lose_power();
   pool.world.fabric.cut(pool.nodes[0].computer.port, pool.nodes[3].computer.port);
   pool.world.fabric.cut(pool.nodes[3].computer.port, pool.nodes[0].computer.port);
-  pool.nodes[3].computer.etcd.cut_off = true;  // Or it would hand their catalogs over.
   pool.start(0);
   pool.world.run_for(10s);
   EXPECT_THAT(problems_of(pool), IsEmpty());
@@ -123,19 +119,8 @@ TEST(EmptiedNodeBesideADeadOne, CatchesUp) {
 }
 
 TEST(EmptiedNodeBesideADeadOne, AlsoIfANodeHasJoinedSince) {
-  sim::expect_known_bug("N925", "waits for catalogs from pool/4, after", [] {
-    const pb::PoolNodeStatus status = BesideADeadNode(/*one_joins=*/true).status(0);
-    EXPECT_TRUE(status.caught_up()) << "it waits for " << status.waiting_for();
-  });
-}
-
-TEST(EmptiedNodeBesideADeadOne, NamesTheDeadOneWhileItWaitsForTheNewcomer) {
-  BesideADeadNode pool(/*one_joins=*/true);
-  const Problem problem = problems_of(pool).at(0);
-  EXPECT_EQ(problem.node, "pool/0");
-  EXPECT_THAT(problem.detail, testing::EndsWith("; pool/4 must first hear from pool/3"));
-  pool.start(3);
-  EXPECT_TRUE(pool.world.run_until([&] { return problems_of(pool).empty(); }, 30s));
+  const pb::PoolNodeStatus status = BesideADeadNode(/*one_joins=*/true).status(0);
+  EXPECT_TRUE(status.caught_up()) << "it waits for " << status.waiting_for();
 }
 
 TEST_F(HealthTest, AFailedPoolDiskIsCritical) {

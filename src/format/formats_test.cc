@@ -24,6 +24,7 @@
 #include "format/segment.h"
 #include "host/index/page_location.h"
 #include "journal/superblock.h"
+#include "pool/witness/record_ring.h"
 #include "registry/test_signed_samples.h"
 
 namespace tierswap {
@@ -147,6 +148,9 @@ Fingerprints of_this_build() {
   add(disk, "host.proto", describe(file_of<pb::HostChange>()));
   add(disk, "pool.proto", describe(file_of<pb::PoolChange>()));
   add(disk, "superblock", sample_superblocks());
+  add(disk, "ledger.proto", describe(file_of<pb::LedgerHead>()));
+  add(disk, "record_log",
+      RecordRing({0}, kBlockSize, 1).append(2, filled<pb::LoggedRecords>()).at(0).data);
   add(disk, "frame", sample_frame());
   add(disk, "record", sample_record());
   add(disk, "segment",
@@ -232,8 +236,8 @@ TEST(Formats, AnUpdateLeavesReleasedVersionsAlone) {
 
 TEST(Formats, EverySchemaIsCovered) {
   const std::set<std::string> known = {
-      "host",    "journal", "messages", "pool", "registry",  // Each has a fingerprint.
-      "catalog", "common",  "status",                        // These are parts of those.
+      "host",    "journal", "ledger", "messages", "pool", "registry",  // Each has a fingerprint.
+      "catalog", "common",  "status",                                  // These are parts of those.
   };
   for (const auto& entry : fs::directory_iterator(fs::path(SOURCE_FOLDER) / "src/format")) {
     if (entry.path().extension() == ".proto")

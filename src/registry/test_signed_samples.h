@@ -69,10 +69,11 @@ inline std::vector<std::pair<const char*, Bytes>> signed_samples() {
     fill_fields(*std::invoke(body, put), kFirstAddedField);
     return of(put);
   };
-  const auto of_claim = [&](Claim claim) {
-    return sign_claim(signer, claim, PoolNodeId{1}, filled<pb::Incarnation>(), "starts")
-        .signature();
-  };
+  pb::SignedIncarnation departure;
+  departure.set_node(1);
+  departure.set_number(1);
+  departure.set_nonce(2);
+  departure.set_starts("starts");
   pb::Catalog::Segment entry;
   fill_fields(entry, kFirstAddedField);
   CatalogSum entries;
@@ -89,12 +90,10 @@ inline std::vector<std::pair<const char*, Bytes>> signed_samples() {
       {"member", of(filled<pb::PoolMember>())},
       {"put_segment", of_put(&pb::Request::mutable_put_segment)},
       {"refill_segment", of_put(&pb::Request::mutable_refill_segment)},
-      {"put_catalog", of_put(&pb::Request::mutable_put_catalog)},
       {"generation", sign_generation(signer, {Epoch{1}, 2}, {Epoch{3}, 4},
                                      {digest_of({"refilled"}), digest_of({"masked"})})},
       {"receipt", sign_receipt(signer, filled<pb::HostSignature>())},
-      {"incarnation", of_claim(Claim::has_run)},
-      {"departure", of_claim(Claim::has_left)},
+      {"departure", of(departure)},
       {"order", sign_order(operator_key, pb::Order::RETIRE, "host/1")->signature()},
   };
 }

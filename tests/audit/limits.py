@@ -118,7 +118,7 @@ def welcomed(port, certificate, key):
     """Whether the port keeps, or answers, a TLS caller."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    context.set_alpn_protocols(["tierswap/5", "http/1.1"])
+    context.set_alpn_protocols(["tierswap/6", "http/1.1"])
     if certificate:
         context.load_cert_chain(certificate, key)
     try:

@@ -4,9 +4,11 @@ tools/build-revision builds that release from Git. TIERSWAP_EARLIER names anothe
 """
 
 import errno
+import json
 import os
 import random
 import signal
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -19,7 +21,7 @@ from tests.harness.processes import PATIENCE_S, ROOT, TIERSWAP, is_running, run,
 from tests.operations.upgrade_test import PAGES, Load, WaitingDisk
 
 TIERS = ("dram_bytes", "local_bytes", "pool_bytes")
-ORDER = ("etcd", "pool", "host")  # As in CHANGELOG.md.
+ORDER = ("etcd", "pool", "host")  # Of starting, as in CHANGELOG.md.
 
 
 def release_of(program: str) -> str:
@@ -40,6 +42,9 @@ class UpgradeTest(unittest.TestCase):
     def earlier_command(self, *arguments: object) -> str:
         return run(self.earlier, *arguments, "--cluster", self.cluster.dir).stdout.strip()
 
+    def earlier_bytes(self, vm: str, tier: str) -> int:
+        return int(json.loads(self.earlier_command("vm", "show", vm, "--json"))[tier])
+
     def add_vm(self, name: str, size: int, host: int = 0) -> str:
         return self.earlier_command("vm", "add", name, "--host", host, "--size", size, "--quota", size)
 
@@ -52,13 +57,18 @@ class UpgradeTest(unittest.TestCase):
             self.cluster.nodes[name]["argv"][0] = TIERSWAP
         self.cluster.restart(*names)
 
+    def upgrade(self, *names: str) -> None:
+        for name in reversed(names):
+            self.stop(name)
+        self.start_this_build(*names)
+
     def wait_whole(self) -> None:
         wait_until(lambda: (now := self.cluster.status())["healthy"] and now["pool"]["single_copy_bytes"] == 0,
                    lambda: self.cluster.command("status", check=False).stdout + self.cluster.logs())
 
 
 class RunningGuests(UpgradeTest):
-    def test_guests_of_both_kinds_keep_every_page_while_the_nodes_are_upgraded_in_turn(self) -> None:
+    def test_guests_of_both_kinds_keep_every_page_while_the_nodes_are_upgraded_together(self) -> None:
         self.start(hosts=2, sharing="none")
         disk = WaitingDisk(self.add_vm("disk", PAGES * PAGE))
         self.addCleanup(disk.close)
@@ -80,26 +90,22 @@ class RunningGuests(UpgradeTest):
             wait_until(lambda: work.result() if work.done() else load.steps > goal, self.cluster.logs, 5 * PATIENCE_S)
 
         let_disk_work()
-        wait_until(lambda: all(self.cluster.vm(name)[tier] > 0 for name in ("disk", "memory") for tier in TIERS), "pages in every tier")
-        releases = dict.fromkeys(self.names, release_of(self.earlier))
-        for kind in ORDER:
-            linux.type("round")  # It checks every word that it has written, and writes again.
-            linux.expect("under way")
-            for name in reversed([name for name in self.names if name.startswith(kind)]):
-                self.stop(name)
-                self.start_this_build(name)
-                self.wait_whole()
-                let_disk_work()
-                releases[name] = release_of(TIERSWAP)
-                wait_until(lambda: self.cluster.status()["versions"] == releases, lambda: f"{releases} in {self.cluster.status()}")
-            linux.expect("all right")
+        wait_until(lambda: all(self.earlier_bytes(name, tier) > 0 for name in ("disk", "memory") for tier in TIERS), "pages in every tier")
+        linux.type("round")  # It checks every word that it has written, and writes again.
+        linux.expect("under way")
+        self.upgrade(*self.names)
+        self.wait_whole()
+        let_disk_work()
+        releases = dict.fromkeys(self.names, release_of(TIERSWAP))
+        wait_until(lambda: self.cluster.status()["versions"] == releases, lambda: f"{releases} in {self.cluster.status()}")
+        linux.expect("all right")
 
         linux.type("round")
         linux.expect("all right")
         load.ending.set()
         work.result(5 * PATIENCE_S)
         self.assertFalse({"REFUSALS", "PAGES_LOST", "CORRUPTION"} & {problem["code"] for problem in self.cluster.status()["problems"]})
-        self.assertIn("memory", self.earlier_command("vm", "ls"))
+        self.assertIn("memory", self.cluster.command("vm", "ls").stdout)
 
 
 class StoredPages(UpgradeTest):
@@ -108,7 +114,7 @@ class StoredPages(UpgradeTest):
         self.uri, self.dice = self.add_vm("disk", PAGES * PAGE), random.Random(1)
         self.expected = [b""] * PAGES
         self.write(range(PAGES))
-        self.assertGreater(min(self.cluster.vm("disk")[tier] for tier in ("local_bytes", "pool_bytes")), 0)
+        self.assertGreater(min(self.earlier_bytes("disk", tier) for tier in ("local_bytes", "pool_bytes")), 0)
 
     def write(self, pages: range) -> None:
         with NbdClient(self.uri) as disk:
@@ -136,12 +142,55 @@ class StoredPages(UpgradeTest):
         self.wait_whole()
         self.assertEqual(self.readable_pages(), PAGES)
 
+    def interrupt_the_upgrade(self, reboots: bool) -> None:
+        """Each attempt lives longer, until all of it has been covered."""
+        self.cluster.kill(*self.names)
+        self.start_this_build("etcd/0")
+        daemons = self.names[1:]
+        for attempt in range(16):
+            self.start_this_build(*daemons)
+            time.sleep(0.02 * 1.35 ** attempt)
+            self.cluster.kill(*daemons)
+            for name in daemons if reboots else ():
+                self.cluster.forget_uptime(name)
+        self.start_this_build(*daemons)
+        self.wait_whole()
+        self.assertEqual(self.readable_pages(), PAGES)
+
+    def test_all_are_kept_if_kills_interrupt_the_upgrade(self) -> None:
+        self.interrupt_the_upgrade(reboots=False)
+
+    def test_all_are_kept_if_reboots_interrupt_the_upgrade(self) -> None:
+        self.interrupt_the_upgrade(reboots=True)
+
+    def upgrade_late(self, late: str) -> None:
+        self.upgrade(*(name for name in self.names if name != late))
+        wait_until(lambda: any(problem["node"] == late and "share a protocol" in problem["detail"] for problem in self.cluster.status()["problems"]),
+                   lambda: self.cluster.command("status").stdout)
+        self.upgrade(late)
+        self.wait_whole()
+        self.assertEqual(self.readable_pages(), PAGES)
+
+    def test_a_pool_node_that_is_left_behind_is_turned_away_until_it_follows(self) -> None:
+        self.upgrade_late("pool/0")
+
+    def test_so_is_a_host(self) -> None:
+        self.upgrade_late("host/0")
+
+    def test_a_disk_that_is_lost_after_the_upgrade_needs_no_order(self) -> None:
+        self.upgrade(*self.names)
+        self.wait_whole()
+        self.write(range(64))
+        in_pool = self.cluster.vm("disk")["pool_bytes"] // PAGE
+        self.cluster.crash("host/0", self.cluster.wipe)
+        self.wait_whole()
+        self.assertGreaterEqual(self.readable_pages(), in_pool // 2)
+
     def test_the_earlier_release_then_leaves_the_disks_alone(self) -> None:
+        self.upgrade(*self.names)
+        self.wait_whole()
         for name in "pool/0", "host/0":
             node = self.cluster.nodes[name]
-            self.stop(name)
-            self.start_this_build(name)
-            self.wait_whole()
             self.stop(name)
             before = {file: file.read_bytes() for file in Path(node["data"]).iterdir()}
             self.assertIn("run the version that wrote it", run(self.earlier, *node["argv"][1:], check=False, timeout=PATIENCE_S).stderr)
@@ -160,10 +209,12 @@ class StoredPages(UpgradeTest):
     def test_a_host_with_an_old_disk_recovers_from_what_the_earlier_release_has_signed(self) -> None:
         old_disk = self.cluster.snapshot("host/0")
         self.write(range(PAGES))
-        in_pool = self.cluster.vm("disk")["pool_bytes"] // PAGE
+        in_pool = self.earlier_bytes("disk", "pool_bytes") // PAGE
         self.cluster.kill(*self.names)
         self.cluster.roll_back("host/0", old_disk)
         self.start_this_build(*self.names)
+        wait_until(lambda: "trust-catalog" in self.cluster.command("status").stdout, self.cluster.logs)
+        self.cluster.command("host", "trust-catalog", 0, "--force")
         self.wait_whole()
         self.assertGreaterEqual(self.readable_pages(), in_pool // 2, "the catalog lags, but not that far")
 

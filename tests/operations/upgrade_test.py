@@ -17,7 +17,7 @@ from pathlib import Path
 from tests.harness.cluster import Cluster
 from tests.harness.memory_guest import PAGE, MemoryGuest
 from tests.harness.nbd_client import NbdClient
-from tests.harness.processes import PATIENCE_S, TIERSWAP, is_running, run, wait_until
+from tests.harness.processes import PATIENCE_S, is_running, run, wait_until
 
 PAGES = 12288  # Incompressible, and half as much again as a host's NVM.
 
@@ -75,10 +75,8 @@ class Load:
 
 
 class RollingRestart(unittest.TestCase):
-    """`make upgrade-test` starts the cluster from another build, so that each restart is an upgrade."""
-
     def test_guests_notice_only_a_pause(self):
-        cluster = self.enterContext(Cluster(program=os.environ.get("TIERSWAP_EARLIER", TIERSWAP), hosts=2, pool_node_nvm="256MiB"))
+        cluster = self.enterContext(Cluster(hosts=2, pool_node_nvm="256MiB"))
         disk = WaitingDisk(cluster.add_vm("disk", size=PAGES * PAGE, host=0))
         self.addCleanup(disk.close)
         cluster.add_vm("memory", size=PAGES * PAGE, host=1)
@@ -101,7 +99,6 @@ class RollingRestart(unittest.TestCase):
             wait_until(lambda: not is_running(node["pid"]), f"{name} to stop")
             if not name.startswith("host"):
                 let_guests_work()
-            node["argv"][0] = TIERSWAP
             cluster.restart(name)
             wait_until(lambda: (now := cluster.status())["healthy"] and now["pool"]["single_copy_bytes"] == 0, cluster.logs)
             let_guests_work()

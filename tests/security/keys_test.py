@@ -98,11 +98,11 @@ class KeysTest(unittest.TestCase):
         context = ssl.create_default_context(cafile=self.folder / "keys/ca.crt")
         context.check_hostname = False
         context.load_cert_chain(f"{key}.crt", f"{key}.key")
-        context.set_alpn_protocols(["tierswap/5", "http/1.1"])
+        context.set_alpn_protocols(["tierswap/6", "http/1.1"])
         try:
             with context.wrap_socket(socket.create_connection(self.cluster.nodes[node]["addresses"][port].split(":"))) as line:
                 ping = b"\0\0\0\4\x08\1\x22\0"
-                line.sendall(ping if line.selected_alpn_protocol() == "tierswap/5" else b"GET /version HTTP/1.1\r\nHost: a\r\n\r\n")
+                line.sendall(ping if line.selected_alpn_protocol() == "tierswap/6" else b"GET /version HTTP/1.1\r\nHost: a\r\n\r\n")
                 line.settimeout(PATIENCE_S)
                 return bool(line.recv(1))
         except (ConnectionError, ssl.SSLError):

@@ -64,7 +64,7 @@ class OnePoolKey(unittest.TestCase):
         context = ssl.create_default_context(cafile=config.with_name("ca.crt"))
         context.check_hostname = False
         context.load_cert_chain(config.with_suffix(".crt"), config.with_suffix(".key"))
-        context.set_alpn_protocols(["tierswap/5"])
+        context.set_alpn_protocols(["tierswap/6"])
         address = self.cluster.nodes[f"pool/{number}"]["addresses"][0].split(":")
         message = field(1, 1) + field(6, field(110, self.incarnation)) + request
         with context.wrap_socket(socket.create_connection(address, RECOVERY_S)) as line, line.makefile("rb") as replies:

@@ -27,10 +27,10 @@ TEST(MovingCatalog, NodesThatHaveHadItGetOnlyTheDifference) {
     pb::Request request;
     if (&from != &script.host.computer().port ||
         !request.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
-        !request.has_put_catalog()) {
+        !request.record_ledger().has_catalog()) {
       return;
     }
-    EXPECT_TRUE(has_base(request.put_catalog().update()));
+    EXPECT_TRUE(has_base(request.record_ledger().catalog()));
     ++differences;
   };
   stop_each_node_in_turn();
@@ -52,7 +52,7 @@ TEST(MovingCatalog, ANodeThatDiesBetweenTwoPartsDelaysNoOverwriteForLong) {
     pb::Request request;
     if (victim || &from != &script.host.computer().port ||
         !request.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
-        !continues_draft(request.put_catalog().update())) {
+        !continues_draft(request.record_ledger().catalog())) {
       return;
     }
     for (PoolServer* server : script.cluster.pool()) {

@@ -233,7 +233,7 @@ TEST_F(DamagedCopies, PagesThatWereStillDepartingLeaveASegmentThatHasNoSummary) 
     if (&from != &host.computer().port || !request.ParseFromString(Bytes(message))) return;
     if (const pb::PutSegment& put = request.put_segment(); summary.empty() && put.slots() > 0)
       summary = put.data().substr(put.data().size() - summary_bytes(put.slots()));
-    if (!summary.empty() && request.has_put_catalog()) disk.write_latency = 100s;
+    if (!summary.empty() && request.record_ledger().has_catalog()) disk.write_latency = 100s;
   };
   for (const PageNo page : pages_where(&PageLocation::in_pool)) {
     if (!summary.empty()) break;

@@ -24,7 +24,7 @@ struct CutDemotion : Script {
         return;
       }
       has_uploaded |= request.has_put_segment() || request.has_refill_segment();
-      if (!has_uploaded || !lists_new_slot(request.put_catalog().update().catalog())) return;
+      if (!has_uploaded || !lists_new_slot(request.record_ledger().catalog().catalog())) return;
       is_cut = true;
       catalog_arrives ? cut_host_off() : cut_host_off_both_ways();
     };

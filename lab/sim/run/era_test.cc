@@ -224,14 +224,12 @@ TEST_F(RestoredEtcd, AnAbsentNodeHoldsUpTheRollCallUntilItIsRetired) {
   world.etcd.restore(backup);
   world.run_for(15s);
   EXPECT_EQ(host.shard().status().roll_call_waits_for(), "pool/2");
-  EXPECT_EQ(node(0).status().roll_call_waits_for(), "pool/2");
   EXPECT_TRUE(write_local_page());
   EXPECT_FALSE(try_to_write(&PageLocation::in_pool));
   read_everything();
   retire_by_force(node(2));
   heal();
   EXPECT_EQ(host.shard().status().roll_call_waits_for(), "");
-  EXPECT_EQ(node(0).status().roll_call_waits_for(), "");
   overwrite_pool_page();
 }
 
@@ -342,20 +340,6 @@ TEST_F(RestoredEtcd, ATermThatEveryWitnessHasLostCostsNoStalePage) {
   world.run_for(3s);
   overwrite_pool_page();
   node(2).kill();
-  for (const size_t i : {0, 1}) {
-    node(i).computer().port.tamper = [](bool is_reply, Bytes& message) {
-      pb::Reply reply;
-      if (!is_reply || !reply.ParseFromString(message)) return;
-      const auto forget = [](auto& records) {
-        for (pb::PeerCounter& record : records) {
-          if (record.node() == 2) record.clear_term();
-        }
-      };
-      if (reply.has_witness_report()) forget(*reply.mutable_witness_report()->mutable_records());
-      if (reply.has_fence()) forget(*reply.mutable_fence()->mutable_witnessed());
-      message = reply.SerializeAsString();
-    };
-  }
   replace_disk(node(0), {});
   replace_disk(host, {});
   world.etcd.restore(backup);

@@ -5,8 +5,6 @@
 #include "format/catalog_digest.h"
 #include "format/plain.h"
 #include "format/segment.h"
-#include "host/pool_client/pool_links.h"
-#include "io/gather.h"
 #include "pool/manager/test_pool.h"
 #include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
@@ -72,33 +70,36 @@ struct BrokenInto : Script {
   void send_to_both(const std::function<pb::Request(uint32_t node)>& make) {
     for (const uint32_t n : {1, 2}) thief.send(node(n).name(), node(n).options().listen, make(n));
   }
-  void hand_over(const pb::CatalogUpdate& update) {
-    send_to_both([&](uint32_t n) {
-      pb::Request request;
-      *request.mutable_hand_over_catalog()->mutable_update() = update;
-      request.mutable_hand_over_catalog()->set_partner(n);
-      return request;
-    });
+  // Its peers are shown these parts, one after the other, for long enough to copy them.
+  void offer(const std::vector<pb::CatalogUpdate>& parts) {
+    size_t shown = 0;
+    thief.on_reply = [&](pb::Reply& reply) {
+      if (!reply.has_inventory_version()) return;
+      if (reply.has_ledger_copy())
+        *reply.mutable_ledger_copy()->mutable_catalog() = parts[shown++ % parts.size()];
+      if (!reply.has_ledger_list()) return;
+      *reply.mutable_ledger_list()->add_entries()->mutable_catalog() = parts[0].catalog().number();
+    };
+    world.run_for(8s);
+    thief.on_reply = [](pb::Reply&) {};
+    EXPECT_GE(shown, parts.size());
   }
-  pb::CatalogUpdate catalog_on(uint32_t n) {
+  pb::LedgerCopy ledger_on(uint32_t n) {
     pb::Request request;
-    request.mutable_get_catalog();
-    return thief.send(node(n).name(), node(n).options().listen, request).catalog_part();
+    request.mutable_read_ledger()->mutable_catalog();
+    return thief.send(node(n).name(), node(n).options().listen, request).ledger_copy();
   }
+  pb::CatalogUpdate catalog_on(uint32_t n) { return ledger_on(n).catalog(); }
   pb::CatalogUpdate newest_catalog() {
     return std::ranges::max({catalog_on(1), catalog_on(2)}, {}, number_of);
   }
-  pb::Progress progress_on(uint32_t n) {
-    pb::Request request;
-    request.mutable_record_progress();
-    Peer peer(host.computer().process, host.computer().port, node(n).name(),
-              node(n).options().listen);
-    return world.run(peer.call(request, 5s)).progress();
-  }
-  pb::CommitCounter high_counter() {
-    pb::CommitCounter counter = encode(CommitCounter{incarnation_of(kHighEpoch), 1});
-    sign(thief.signer(), kHighEpoch, counter);
-    return counter;
+  static pb::SealedHead made_high(pb::SealedHead sealed) {
+    pb::LedgerHead head;
+    head.ParseFromString(sealed.head());
+    *sealed.mutable_number() = *head.mutable_number() = encode(kHigh);
+    *head.mutable_counter() = encode(CommitCounter{incarnation_of(kHighEpoch), 1});
+    sealed.set_head(head.SerializeAsString());
+    return sealed;
   }
   void reboot(Node& rebooted) {
     rebooted.lose_power();
@@ -161,7 +162,7 @@ TEST_F(HostilePoolNode, ForgesNoCatalog) {
   *empty.mutable_catalog()->mutable_horizon() = encode(kHigh);
   empty.mutable_catalog()->set_digest(CatalogSum().digest());
   sign(thief.signer(), *empty.mutable_catalog());
-  hand_over(empty);
+  offer({empty});
   expect_unharmed();
   expect_recovery();
 }
@@ -170,15 +171,15 @@ TEST_F(HostilePoolNode, ReplaysNoCatalogUnderAHigherNumber) {
   pb::CatalogUpdate old = newest_catalog();
   overwrite_some();
   old.mutable_catalog()->mutable_number()->set_count(UINT32_MAX);
-  hand_over(old);
+  offer({old});
   expect_recovery();
 }
 
 // A node that is cut off from the host lacks the newest catalog, and so would take that head.
 TEST_F(HostilePoolNode, PutsNoOtherSegmentsUnderASignedHead) {
   const pb::CatalogUpdate earlier = newest_catalog();
-  hand_over(earlier);
   world.fabric.cut(host.computer().port, node(1).computer().port);
+  world.fabric.cut(node(2).computer().port, node(1).computer().port);
   world.run_for(2s);
   ASSERT_TRUE(world.run(write(pages_where(&PageLocation::in_pool).front(), 10s)));
   const pb::CatalogUpdate real = catalog_on(2);
@@ -194,11 +195,11 @@ TEST_F(HostilePoolNode, PutsNoOtherSegmentsUnderASignedHead) {
   pb::CatalogUpdate last_part = whole;
   *last_part.mutable_base() = real.catalog().number();
   *last_part.mutable_after() = encode(kHigh);
-  for (const pb::CatalogUpdate& forged : {whole, difference, first_part, last_part}) {
-    hand_over(forged);
+  for (const auto& forged : {std::vector{whole}, {difference}, {first_part, last_part}}) {
+    offer(forged);
     EXPECT_TRUE(matches_digest(catalog_on(1).catalog()));
   }
-  hand_over(real);
+  offer({real});
   EXPECT_EQ(number_of(catalog_on(1)), number_of(real));
 }
 
@@ -264,7 +265,7 @@ TEST_F(HostilePoolNode, StopsNoHostByClaimingAFence) {
   altered.set_epoch(std::to_underlying(kHighEpoch));
   for (const pb::HostSignature& proof : {real, altered, sign_epoch(thief.signer(), kHighEpoch)}) {
     thief.on_reply = [&](pb::Reply& reply) {
-      if (!reply.has_progress()) return;
+      if (!reply.has_ledger_receipt()) return;
       reply.set_error_code(std::to_underlying(Code::fenced));
       reply.set_highest_epoch(std::to_underlying(kHighEpoch));
       *reply.mutable_fence_proof() = proof;
@@ -275,54 +276,50 @@ TEST_F(HostilePoolNode, StopsNoHostByClaimingAFence) {
 }
 
 TEST_F(HostilePoolNode, MakesNoDiskLookOld) {
-  const pb::CommitCounter real = progress_on(1).counter();
-  pb::CommitCounter altered = real;
-  altered.set_commits(UINT32_MAX);
-  for (const pb::CommitCounter& counter : {altered, high_counter()}) {
-    for (const bool is_last_change : {false, true}) {
-      thief.on_reply = [counter, is_last_change](pb::Reply& reply) {
-        if (!reply.has_progress()) return;
-        pb::Progress& progress = *reply.mutable_progress();
-        *(is_last_change ? progress.mutable_last_changed() : progress.mutable_counter()) = counter;
-      };
-      expect_unharmed();
-      reboot(host);
-      expect_unharmed();
-    }
+  pb::SealedHead renumbered = ledger_on(1).head();
+  *renumbered.mutable_number() = encode(kHigh);
+  for (const pb::SealedHead& head : {renumbered, made_high(renumbered)}) {
+    thief.on_reply = [head](pb::Reply& reply) {
+      if (reply.has_ledger_copy()) *reply.mutable_ledger_copy()->mutable_head() = head;
+      if (reply.has_ledger_receipt())
+        *reply.mutable_ledger_receipt()->mutable_head() = head.number();
+    };
+    expect_unharmed();
+    reboot(host);
+    expect_unharmed();
   }
 }
 
-TEST_F(HostilePoolNode, PlantsNoCounterOrManifestOnItsPeers) {
-  pb::SealedManifest manifest;
-  *manifest.mutable_number() = encode(kHigh);
-  sign(thief.signer(), manifest);
-  size_t lists = 0;
+TEST_F(HostilePoolNode, PlantsNoHeadOrManifestOnItsPeers) {
+  pb::LedgerCopy forged = ledger_on(1);
+  *forged.mutable_head() = made_high(forged.head());
+  *forged.mutable_manifest()->mutable_number() = encode(kHigh);
+  sign(thief.signer(), *forged.mutable_manifest());
+  size_t shown = 0;
   thief.on_reply = [&](pb::Reply& reply) {
-    if (!reply.has_counter_list()) return;
-    ++lists;
-    *reply.mutable_counter_list()->add_entries()->mutable_counter() = high_counter();
-    *reply.mutable_counter_list()->add_manifests()->mutable_manifest() = manifest;
+    if (reply.has_ledger_list())
+      *reply.mutable_ledger_list()->add_entries()->mutable_manifest() = encode(kHigh);
+    if (!reply.has_ledger_copy()) return;
+    *reply.mutable_ledger_copy() = forged;
+    ++shown;
   };
   for (const size_t n : {1, 2}) reboot(node(n));
-  node(0).kill();
-  ASSERT_GE(lists, 2);
+  ASSERT_GE(shown, 2);
   for (const uint32_t n : {1, 2}) {
-    EXPECT_LT(decode(progress_on(n).counter()), decode(high_counter()));
-    EXPECT_LT(decode(progress_on(n).manifest().number()), kHigh);
+    EXPECT_LT(decode(ledger_on(n).head().number()), kHigh);
+    EXPECT_LT(decode(ledger_on(n).manifest().number()), kHigh);
   }
+  node(0).kill();
   expect_unharmed();
 }
 
 TEST_F(HostilePoolNode, GivesNoForgedCatalogToAPeerThatCatchesUp) {
   pb::CatalogUpdate old = newest_catalog();
   old.mutable_catalog()->mutable_number()->set_count(UINT32_MAX);
-  thief.on_reply = [old](pb::Reply& reply) {
-    if (reply.has_catalog_part()) *reply.mutable_catalog_part() = old;
-    if (!reply.has_catalog_list()) return;
-    *reply.mutable_catalog_list()->add_entries()->mutable_number() = old.catalog().number();
-  };
-  reboot(node(1));
+  replace_disk(node(1));
+  offer({old});
   EXPECT_LT(number_of(catalog_on(1)), number_of(old));
+  EXPECT_TRUE(node(1).status().caught_up());
 }
 
 TEST_F(HostilePoolNode, OffersNoForgedCatalogToARecovery) {
@@ -332,7 +329,8 @@ TEST_F(HostilePoolNode, OffersNoForgedCatalogToARecovery) {
   pb::Catalog renumbered = old;
   renumbered.mutable_number()->set_count(UINT32_MAX);
   thief.on_reply = [renumbered](pb::Reply& reply) {
-    if (reply.has_fence()) *reply.mutable_fence()->mutable_catalog() = renumbered;
+    if (reply.has_ledger_copy())
+      *reply.mutable_ledger_copy()->mutable_catalog()->mutable_catalog() = renumbered;
   };
   expect_recovery();
 
@@ -340,7 +338,8 @@ TEST_F(HostilePoolNode, OffersNoForgedCatalogToARecovery) {
   pb::Catalog under_real_head = newest_catalog().catalog();
   *under_real_head.mutable_segments() = old.segments();
   thief.on_reply = [under_real_head](pb::Reply& reply) {
-    if (reply.has_fence()) *reply.mutable_fence()->mutable_catalog() = under_real_head;
+    if (reply.has_ledger_copy())
+      *reply.mutable_ledger_copy()->mutable_catalog()->mutable_catalog() = under_real_head;
   };
   expect_recovery();
 }
@@ -355,8 +354,7 @@ TEST_F(HostilePoolNode, InventsNoMembers) {
     }
   };
   thief.on_reply = [invent](pb::Reply& reply) {
-    if (reply.has_progress()) invent(*reply.mutable_progress());
-    if (reply.has_witness_report()) invent(*reply.mutable_witness_report());
+    if (reply.has_ledger_copy()) invent(*reply.mutable_ledger_copy());
   };
   reboot(node(1));
   EXPECT_EQ(node(1).status().peers_size(), 2);
@@ -441,11 +439,12 @@ TEST_F(SlotsOutOfRange, ARecoveryTakesTheOtherCopy) {
 // A member of etcd could write this, or any node if etcd is an external one.
 TEST_F(HostilePoolNode, AForgedDiskRecordCostsNoPage) {
   const auto forge = [this] {
-    ASSERT_TRUE(world.run(cluster.registry.update_disk(host.name(), [this](pb::DiskRecord& record) {
-      record.set_issued(incarnation_of(kHighEpoch));
-      record.set_incarnation(incarnation_of(kHighEpoch));
-      *record.mutable_counter_for_pool() = high_counter();
-      sign(thief.signer(), record);
+    ASSERT_TRUE(world.run(cluster.registry.update_disk(host.name(), [](pb::DiskRecord& record) {
+      pb::LedgerRoot root;
+      root.ParseFromString(record.ledger_root());
+      root.set_epoch(std::to_underlying(kHighEpoch));
+      root.mutable_head()->ParseFromString(made_high({}).head());
+      record.set_ledger_root(root.SerializeAsString());
     })));
   };
   forge();
@@ -682,23 +681,6 @@ struct FormerSummaries : testing::Test, BrokenInto {
     ASSERT_TRUE(host_comes_back());
     world.run_for(3s);
   }
-  // The pool stores a catalog without these pages, so only the refusal log says that they are
-  // there.
-  void refuse_writes(size_t one_in) {
-    std::vector<Task<Result<>>> writes;
-    restart_host();
-    Thief tap(world, host.computer());
-    // After a pause, the first catalog omits nothing.
-    tap.on_request = [this, catalogs = 0](pb::Request& request) mutable {
-      if (request.has_put_catalog() && ++catalogs == 2) cut_host_off();
-    };
-    for (size_t i = 0; const PageNo page : pages_where(&PageLocation::in_pool)) {
-      if (i++ % one_in == 0) writes.push_back(write(page));
-    }
-    for (const Result<>& written : world.run(gather(std::move(writes)))) ASSERT_FALSE(written);
-    ASSERT_FALSE(world.run(cluster.registry.refusals(OwnerId{0}))->empty());
-    world.fabric.mend_all();
-  }
 
   std::map<Serial, Bytes> kept;
   size_t shown = 0;
@@ -728,14 +710,6 @@ TEST_F(FormerSummaries, AlsoIfTheHostHasRestartedSinceTheRefills) {
   expect_wait_for_the_truth([this] { restart_host(); });
 }
 
-TEST_F(FormerSummaries, AlsoIfTheRefusalLogHasSomeOfTheSlots) {
-  expect_wait_for_the_truth([this] { refuse_writes(2); });
-}
-
-TEST_F(FormerSummaries, AlsoIfItHasAllOfThem) {
-  expect_wait_for_the_truth([this] { refuse_writes(1); });
-}
-
 // Each slot of one VM that the thief shows has the version of a page of another.
 TEST(HostileHolder, GivesNoVmThePageOfAnother) {
   spdlog::set_level(spdlog::level::critical);
@@ -763,10 +737,10 @@ TEST(HostileHolder, GivesNoVmThePageOfAnother) {
   host.lose_power();
 
   pb::Request request;
-  request.mutable_get_catalog();
+  request.mutable_read_ledger()->mutable_catalog();
   const pb::Reply held = thief.send(honest.name(), honest.options().listen, request);
   thief.on_reply = [&](pb::Reply& reply) {
-    for (const pb::Catalog::Segment& segment : held.catalog_part().catalog().segments()) {
+    for (const pb::Catalog::Segment& segment : held.ledger_copy().catalog().catalog().segments()) {
       const Serial name = decode(segment.name());
       for (uint32_t slot = 0; slot < segment.slots(); ++slot) {
         const auto found = decode_slot(key, name, reply.data(), slot);
@@ -793,27 +767,25 @@ TEST(HostileHolder, GivesNoVmThePageOfAnother) {
       << "it reads the other VM's page";
 }
 
-// The draining node picks the first of the two nodes by chance, so each seed is another throw.
 TEST(HostileHolder, IsNotLeftWithTheOnlyCopyOfACatalogByADrain) {
-  size_t faked = 0;
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     TestPool pool(3, 16 * kMiB, seed);
     TestOwner owner(pool);
     Thief thief(pool.world, pool.nodes[0].computer);
     ASSERT_TRUE(owner.publish(1, 2, TestOwner::catalog(1, {1})));
     ASSERT_TRUE(owner.publish(0, 1, TestOwner::catalog(2)));
-    thief.on_request = [&](pb::Request& request) {
-      if (!request.has_hand_over_catalog()) return;
-      ++faked;
-      request.mutable_replica_query();  // Which succeeds.
+    // It lists ever higher numbers, and gives nothing.
+    thief.on_reply = [number = 2](pb::Reply& reply) mutable {
+      reply.clear_ledger_copy();
+      if (!reply.has_ledger_list()) return;
+      *reply.mutable_ledger_list()->add_entries()->mutable_catalog() =
+          encode(TestOwner::name(++number));
     };
     pool.drain(1);
-    pool.world.run_for(30s);
-    Registry registry(owner.computer.etcd);
-    ASSERT_EQ(pool.world.run(registry.pool_members())->at(1).state(), pb::PoolMember::LEFT);
+    ASSERT_TRUE(
+        pool.world.run_until([&] { return pool.status(1).state() == pb::PoolMember::LEFT; }, 30s));
     EXPECT_EQ(owner.fence(2).catalog().number().count(), 2) << seed;
   }
-  EXPECT_GT(faked, 0);
 }
 
 TEST(HostileHost, TakesNoRoomThatAnotherHasReserved) {
@@ -911,10 +883,10 @@ TEST(InventedHosts, GetNoReservationOnANodeThatCatchesUp) {
   TestPool pool(3, 2 * kMiB);
   Thief thief(pool.world, pool.nodes[2].computer);
   thief.on_reply = [](pb::Reply& reply) {
-    for (uint32_t owner = 1; reply.has_catalog_list() && owner < 100'000; ++owner) {
-      pb::CatalogList::Entry& entry = *reply.mutable_catalog_list()->add_entries();
+    for (uint32_t owner = 1; reply.has_reservation_list() && owner < 100'000; ++owner) {
+      pb::ReservationList::Entry& entry = *reply.mutable_reservation_list()->add_entries();
       entry.set_owner(owner);
-      entry.set_reservation_bytes(1);
+      entry.set_bytes(1);
     }
   };
   pool.replace_disk(0);

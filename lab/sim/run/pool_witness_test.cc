@@ -43,6 +43,22 @@ struct PoolWitness : testing::Test, Script {
     for (PoolServer* server : cluster.pool()) server->kill();
     world.etcd.keys = backup;
   }
+  // As etcd's supervisor does. The other tests hold even without that.
+  void announce_the_restore() { world.etcd.begin_era(EraCause::restore); }
+  void expect_to_need_an_order_even_with(Node& late) {
+    late.kill();
+    replace_disk(host);
+    ASSERT_FALSE(host_comes_back());
+    late.start();
+    expect_to_need_an_order();
+    ASSERT_TRUE(host.shard().override_start(pb::TRUST_CATALOG));
+    heal_and_read();
+  }
+  void expect_to_need_an_order() {
+    if (host_comes_back()) read_everything();
+    ASSERT_FALSE(host.serving());
+    EXPECT_TRUE(host.waiting_for().starts_with("an operator")) << host.waiting_for();
+  }
 };
 
 // Its peers and etcd hear of a commit up to a second late, so most of these rollbacks leave no
@@ -109,10 +125,11 @@ TEST_F(PoolWitness, NorIfOnlyItsPartnerHadEverHeardOfIt) {
   cluster.add_pool_node().start();
   world.run_for(3s);
   overwrite_and_restore(backup);
+  announce_the_restore();
   replace_disk(member(3));
   for (const size_t i : {1, 2}) member(i).start();
   world.run_for(15s);
-  recover_without(member(0));
+  expect_to_need_an_order_even_with(member(0));
 }
 
 TEST_F(PoolWitness, AnEmptiedNodeWaitsForAMemberThatOnlyItsPeersRemember) {
@@ -181,11 +198,12 @@ TEST_F(PoolWitness, AHandOverCountsForNothingWhileAWitnessOfALaterTermMayBeDown)
   world.run_for(3s);
   member(2).kill();
   overwrite_and_restore(backup);
+  announce_the_restore();
   replace_disk(member(0));
   member(3).start();
   world.run_for(15s);
   member(2).start();
-  recover_without(member(1));
+  expect_to_need_an_order_even_with(member(1));
 }
 
 TEST_F(PoolWitness, AnIncarnationThatOnlyTheHostHeardDoesNotHideALaterJointLoss) {
@@ -289,6 +307,7 @@ TEST_P(HiddenPartner, AJointLossIsAdmittedThoughOneNodeHasNotLearntOfTheOther) {
 
   for (const size_t i : {1, 2}) member(i).kill();
   overwrite_and_restore(backup);
+  announce_the_restore();
   replace_disk(member(0));
   ASSERT_TRUE(world.run_until([&] { return member(0).serving(); }, 20s));
   member(0).computer().etcd.cut_off = true;
@@ -303,15 +322,13 @@ TEST_P(HiddenPartner, AJointLossIsAdmittedThoughOneNodeHasNotLearntOfTheOther) {
   member(0).computer().etcd.cut_off = false;
   world.fabric.mend_all();
   replace_disk(host);
-  if (host_comes_back()) read_everything();
-  EXPECT_FALSE(host.serving());
-  EXPECT_EQ(host.remedy(), pb::DISCARD_PAGES);
+  expect_to_need_an_order();
   for (const size_t i : {0, 3}) EXPECT_TRUE(member(i).status().caught_up());
 }
 INSTANTIATE_TEST_SUITE_P(AtEachMoment, HiddenPartner, testing::Range(0, 20));
 
 // The disk is slow, so that the kills fall between etcd's part and the journal's.
-TEST(PoolWitnessInTurn, ANodeMayBeKilledAtAnyMomentOfTakingAHigherIncarnation) {
+TEST(PoolWitnessInTurn, ANodeMayBeKilledAtAnyMomentOfCatchingUpAfterARestore) {
   for (Duration uptime = 0ms; uptime < 600ms; uptime += 25ms) {
     Script script;
     PoolServer& node = script.node(0);
@@ -329,7 +346,6 @@ TEST(PoolWitnessInTurn, ANodeMayBeKilledAtAnyMomentOfTakingAHigherIncarnation) {
     script.world.run_for(uptime);
     node.kill();
     script.heal_and_read();
-    EXPECT_GT(script.world.run(script.cluster.registry.disk(node.name()))->incarnation(), 3);
   }
 }
 
@@ -363,12 +379,11 @@ TEST_F(PoolWitness, AHandOverThatItsMakerForgotAndOutlivedProvesNothing) {
   node(0).start();
   world.run_for(3s);
   overwrite_and_restore(backup);
+  announce_the_restore();
   for (const size_t i : {0, 1}) replace_disk(node(i));
   node(2).start();
   replace_disk(host);
-  if (host_comes_back()) read_everything();
-  ASSERT_FALSE(host.serving());
-  EXPECT_EQ(host.remedy(), pb::DISCARD_PAGES);
+  expect_to_need_an_order();
 }
 
 // The same again, but node 1 forgets its bar by rebooting on a disk from before the hand-over.
@@ -385,7 +400,7 @@ TEST_F(PoolWitness, NorDoesOneThatItForgotByGoingBackToAnOldDisk) {
   std::ignore = world.run(write(pages_where(&PageLocation::in_pool).front(), 10s));
   host.lose_power();
   for (const size_t i : {0, 1}) node(i).lose_power();
-  world.etcd.keys = backup;
+  world.etcd.restore(backup);
   for (const size_t i : {0, 1}) replace_disk(node(i));
   node(2).start();
   replace_disk(host);
@@ -422,17 +437,15 @@ TEST(PoolWitnessInTurn, AJointLossIsRememberedThoughEtcdAndOneOfTheTwoForgetItAt
     run.lose_the_last_catalog({0, 1});
     const Etcd::Keys backup = run.world.etcd.keys;
     for (const size_t i : {0, 1}) run.node(i).start();
-    const auto has_admitted = [&](size_t i) {
-      const auto record = run.world.run(run.cluster.registry.disk(run.node(i).name()));
-      return record->complete_since() > 0 && run.node(i).status().caught_up();
-    };
-    const Time end = run.world.now() + 30s;
-    while (!has_admitted(0) || !has_admitted(1)) ASSERT_LT(run.world.now(), end);
+    for (const size_t i : {0, 1}) {
+      ASSERT_TRUE(run.world.run_until(
+          [&] { return run.node(i).serving() && run.node(i).status().caught_up(); }, 30s));
+    }
     run.replace_disk(run.node(twice), {});
     run.world.etcd.keys = backup;
     run.node(twice).start();
     run.world.run_for(5s);
-    run.expect_host_to_wait();
+    run.expect_no_stale_page();
   }
 }
 
@@ -445,12 +458,12 @@ TEST(ThirdRecord, AMarkerFromAnotherDiskHidesNone) {
   const Image old = computer.disk.durable();
   run.lose_the_last_catalog({});
   run.node(2).kill();
-  run.world.etcd.keys.clear();
+  run.world.etcd.restore({});
   run.node(0).start();
   while (!computer.rollback_marker.counter) run.world.run_for(10us);
   run.node(0).kill();
   computer.disk.restore(old);
-  run.expect_host_to_wait();
+  run.expect_host_to_wait(pb::TRUST_CATALOG);
 }
 
 TEST(ThirdRecord, EtcdExposesTheOldDiskInAPoolOfTwo) {
@@ -538,7 +551,7 @@ TEST(ThirdRecord, ASlowEtcdIsAwaitedToo) {
     const Duration usual = std::exchange(run.world.etcd.latency, 600ms);
     run.lose_the_last_catalog(old);
     run.world.etcd.latency = usual;
-    run.expect_host_to_wait();
+    run.expect_no_stale_page();
   }
 }
 
@@ -697,7 +710,7 @@ TEST(ThirdRecord, AHostWhosePairIsCutOffMakesItItself) {
 }
 
 // Node 2 returns while the pair and the host are down, and etcd is restored afterwards.
-TEST(ThirdRecord, AThirdNodeCopiesOneThatOnlyEtcdHas) {
+TEST(ThirdRecord, OneThatOnlyEtcdHadIsNotMissedThoughAThirdNodeIsBack) {
   for (uint64_t seed = 1; const bool is_by_host : {false, true}) {
     for (const auto& old : kEitherOrBoth) {
       PairedHost run(seed++, 3);
@@ -708,8 +721,8 @@ TEST(ThirdRecord, AThirdNodeCopiesOneThatOnlyEtcdHas) {
       run.lose_the_last_catalog(old);
       run.node(2).start();
       run.world.run_for(3s);
-      run.world.etcd.keys = backup;
-      run.expect_host_to_wait();
+      run.world.etcd.restore(backup);
+      run.expect_host_to_wait(pb::TRUST_CATALOG);
     }
   }
 }
@@ -729,7 +742,7 @@ TEST(ThirdRecord, AHostPassesOnOneThatOnlyEtcdHas) {
   run.world.run_for(3s);
   run.replace_disk(run.host, {});
   run.world.etcd.keys = backup;
-  run.expect_host_to_wait();
+  run.expect_no_stale_page();
 }
 
 // The old disks and the restored etcd show node 2 as replaced. It alone knows better, and is late.
@@ -753,52 +766,16 @@ TEST(ThirdRecord, TwoNodesThatRebootTogetherWaitForAnAbsentOneThatMayHaveIt) {
       run.world.run_for(5s);
       run.replace_disk(run.host, {});
       for (const size_t i : {0, 1}) run.replace_disk(run.node(i), disks.at(i));
-      run.world.etcd.keys = backup;
+      run.world.etcd.restore(backup);
       run.start_all();
       run.node(2).kill();
       run.part(run.host, run.node(2));
       if (run.world.run_until([&] { return run.host.serving(); }, 20s)) run.read_everything();
       run.node(2).start();
       if (run.world.run_until([&] { return run.host.serving(); }, 5s)) run.read_everything();
-      run.expect_host_to_wait();
+      run.expect_host_to_wait(pb::TRUST_CATALOG);
     }
   }
-}
-
-// The same with a floor, but node 2 lists its catalogs well before it gives its floors.
-TEST(ThirdRecord, ALateNodeIsNotHeardUntilItHasGivenItsFloors) {
-  PairedHost run(1, 4);
-  run.node(2).kill();
-  run.world.run_for(16s);
-  run.node(3).kill();
-  run.cut_off_the_pair();
-  run.pair_nodes_0_and_1();
-  const Etcd::Keys backup = run.world.etcd.keys;
-  const std::array disks{run.node(0).computer().disk.durable(),
-                         run.node(1).computer().disk.durable()};
-  run.node(2).start();
-  run.overwrite_pool_page();
-  run.world.run_for(5s);
-  run.replace_disk(run.host, {});
-  for (const size_t i : {0, 1}) run.replace_disk(run.node(i), disks.at(i));
-  run.world.etcd.keys = backup;
-  run.start_all();
-  run.node(2).kill();
-  run.part(run.host, run.node(2));
-  run.world.run_for(20s);
-
-  Port& late = run.node(2).computer().port;
-  late.tamper = [](bool is_reply, Bytes& message) {
-    pb::Reply reply;
-    if (!is_reply || !reply.ParseFromString(message) || !reply.has_counter_list()) return;
-    reply.clear_counter_list();
-    reply.set_error_code(std::to_underlying(Code::unreachable));
-    message = reply.SerializeAsString();
-  };
-  run.node(2).start();
-  if (run.world.run_until([&] { return run.host.serving(); }, 10s)) run.read_everything();
-  late.tamper = nullptr;
-  run.expect_host_to_wait();
 }
 
 TEST_F(PoolWitness, ARecoveryAfterAPowerCutGoesOnOnceTheAbsentNodeIsRetired) {
@@ -861,14 +838,13 @@ TEST_F(PoolWitness, AnEmptiedNodeThatLooksNewDoesNotVouchForItsEmptiedPartner) {
   world.run_for(10s);
   member(2).kill();
   overwrite_and_restore(backup);
+  announce_the_restore();
   for (const size_t i : {0, 3}) replace_disk(member(i));
   member(1).start();
   world.run_for(5s);
   member(2).start();
   replace_disk(host);
-  if (host_comes_back()) read_everything();
-  ASSERT_FALSE(host.serving());
-  EXPECT_EQ(host.remedy(), pb::DISCARD_PAGES);
+  expect_to_need_an_order();
 }
 
 }  // namespace

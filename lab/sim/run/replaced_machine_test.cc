@@ -118,15 +118,16 @@ struct ManifestFullOfMachines : testing::Test {
     pb::Request request;
     request.set_owner(std::to_underlying(host.options().owner));
     request.set_epoch(std::to_underlying(epoch));
-    *request.mutable_put_manifest() =
+    *request.mutable_record_ledger()->mutable_manifest() =
         seal_manifest(host.options().secret, host.options().owner, {epoch, 1}, manifest);
-    sign(computer.signer, *request.mutable_put_manifest());
+    sign(computer.signer, *request.mutable_record_ledger()->mutable_manifest());
+    *request.mutable_signature() = sign_epoch(computer.signer, epoch);
     const auto members = sim.world.run(sim.cluster.registry.pool_members());
     for (const pb::PoolMember& member : *members) {
       Peer peer(computer.process, computer.port, node_name(PoolNodeId{member.id()}),
                 member.address());
       const pb::Reply reply = sim.world.run(peer.call(request, 10s));
-      EXPECT_TRUE(reply.progress().manifest().tag() == request.put_manifest().tag());
+      EXPECT_EQ(decode(reply.ledger_receipt().manifest()), (Serial{epoch, 1}));
     }
     computer.lose_power();
     host.start();

@@ -779,10 +779,13 @@ TEST(ReturningDiskOnAClone, APoolNodeKeepsAChangeThatALaterCounterDenies) {
   const CommitCounter written{1, 101};
   for (const auto& order : {std::array{written, recovered}, std::array{recovered, written}}) {
     PoolState state;
-    for (const CommitCounter counter : order)
-      state.apply(pool_change::progress({}, encode(counter)));
-    EXPECT_EQ(state.progress_of({}), recovered);
-    EXPECT_EQ(state.progress_of({}).last_change(), written);
+    for (const CommitCounter counter : order) {
+      pb::PoolChange::Progress recorded;
+      *recorded.mutable_counter() = encode(counter);
+      state.apply(pool_change::progress(recorded));
+    }
+    EXPECT_EQ(decode(state.legacy_progress_of({}).counter()), recovered);
+    EXPECT_EQ(decode(state.legacy_progress_of({}).last_changed()).last_change(), written);
   }
 }
 

@@ -84,7 +84,8 @@ TEST(CarriedPuts, NoFaultBetweenTheirStepsCostsAPage) {
           hits_other ? request.relay().other() : std::to_underlying(*node_named(to.name()));
       run.world.loop.post([&, victim] { strike(victim); });
     };
-    run.overwrite(pages, 3);
+    for (int turn = 0; turn < 20 && sent <= step; ++turn)
+      run.overwrite(run.pages_where(&PageLocation::in_pool), 3);
     ASSERT_GT(sent, step);
     run.world.fabric.on_send = inspect;
     run.replace_disk(run.host);

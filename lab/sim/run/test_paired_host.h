@@ -78,11 +78,11 @@ struct PairedHost : Simulation {
     if (world.run_until([&] { return host.serving(); }, 30s)) return read_everything();
     EXPECT_EQ(host.remedy(), pb::DISCARD_PAGES);
   }
-  void expect_host_to_wait() {
+  void expect_host_to_wait(pb::Remedy order = pb::DISCARD_PAGES) {
     start_all();
     if (world.run_until([&] { return host.serving(); }, 30s)) read_everything();
     ASSERT_FALSE(host.serving());
-    EXPECT_EQ(host.remedy(), pb::DISCARD_PAGES);
+    EXPECT_EQ(host.remedy(), order);
   }
 
   Host& host = cluster.hosts.front();

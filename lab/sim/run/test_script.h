@@ -82,15 +82,17 @@ struct Script : Simulation {
     pb::Request request;
     request.set_owner(std::to_underlying(host.options().owner));
     request.set_epoch(std::to_underlying(epoch));
-    *request.mutable_put_manifest() =
+    *request.mutable_record_ledger()->mutable_manifest() =
         seal_manifest(host.options().secret, host.options().owner, {epoch, 1}, {});
-    sign(computer.signer, *request.mutable_put_manifest());
+    sign(computer.signer, *request.mutable_record_ledger()->mutable_manifest());
+    *request.mutable_signature() = sign_epoch(computer.signer, epoch);
     const auto members = world.run(cluster.registry.pool_members());
     for (const pb::PoolMember& member : *members) {
       Peer peer(computer.process, computer.port, node_name(PoolNodeId{member.id()}),
                 member.address());
-      ensure(world.run(peer.call(request, 10s)).progress().manifest().manifest().empty(),
-             "it is stored");
+      ensure(
+          world.run(peer.call(request, 10s)).ledger_receipt().manifest().epoch() == request.epoch(),
+          "it is stored");
     }
     computer.lose_power();
   }

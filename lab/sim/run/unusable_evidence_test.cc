@@ -110,17 +110,17 @@ TEST_F(UnusableEvidenceTest, ARecoveryCountsNoPoolNodeWhoseAnswerItCannotVerifyI
   const auto spoil = [](auto& statement) { statement.mutable_signature()->set_digest("other"); };
   const std::array<std::function<void(pb::Reply&)>, 4> changes = {
       [&](pb::Reply& reply) {
-        if (reply.has_progress()) spoil(*reply.mutable_progress()->mutable_manifest());
+        if (reply.has_ledger_copy()) spoil(*reply.mutable_ledger_copy()->mutable_manifest());
       },
       [&](pb::Reply& reply) {
-        if (reply.has_progress()) spoil(*reply.mutable_progress()->add_unchecked());
+        if (reply.has_ledger_copy()) spoil(*reply.mutable_ledger_copy()->add_legacy_counters());
       },
       [&](pb::Reply& reply) {
-        if (reply.has_fence()) spoil(*reply.mutable_fence()->mutable_manifest());
+        if (reply.has_ledger_copy())
+          spoil(*reply.mutable_ledger_copy()->mutable_catalog()->mutable_catalog());
       },
       [&](pb::Reply& reply) {
-        if (reply.has_fence())
-          reply.mutable_fence()->mutable_floor()->mutable_number()->set_count(UINT32_MAX);
+        if (reply.has_ledger_copy()) reply.mutable_ledger_copy()->mutable_head()->set_tag("other");
       },
   };
   for (const auto& change : changes) {

@@ -4,7 +4,6 @@
 #include "format/manifest.h"
 #include "io/gather.h"
 #include "pool/manager/test_pool.h"
-#include "sim/run/test_known_bug.h"
 
 namespace tierswap {
 namespace {
@@ -26,8 +25,6 @@ struct Flood {
     for (uint64_t n = 1; n <= count; ++n) {
       pb::Request request;
       request.set_epoch(std::to_underlying(kFirstEpoch));
-      // A fellow node that claims no later incarnation than its real daemon's is turned away.
-      request.mutable_inventory_version()->mutable_incarnation()->set_number(1000);
       fill(n, request);
       if (&sender == &host.computer) host.sign_request(request);
       calls.push_back(call(peer, std::move(request)));
@@ -58,18 +55,19 @@ struct Flooding : testing::Test, Flood {};
 
 TEST_F(Flooding, WithManifestsStopsNoNode) {
   send(host.computer, 400, [](uint64_t n, pb::Request& request) {
-    *request.mutable_put_manifest()->mutable_number() = encode(TestOwner::name(n));
-    request.mutable_put_manifest()->set_manifest(Bytes(kMaxManifestBytes - 64, 'x'));
+    *request.mutable_record_ledger()->mutable_manifest()->mutable_number() =
+        encode(TestOwner::name(n));
+    request.mutable_record_ledger()->mutable_manifest()->set_manifest(
+        Bytes(kMaxManifestBytes - 64, 'x'));
   });
   expect_unharmed();
 }
 
 TEST_F(Flooding, WithDraftsOfCatalogsStopsNoNode) {
   send(host.computer, 100, [](uint64_t n, pb::Request& request) {
-    pb::CatalogUpdate& update = *request.mutable_put_catalog()->mutable_update();
+    pb::CatalogUpdate& update = *request.mutable_record_ledger()->mutable_catalog();
     update = TestOwner::catalog_of_size(n, 256 * kKiB);
     *update.mutable_up_to() = update.catalog().segments().rbegin()->name();
-    request.mutable_put_catalog()->set_partner(1);
   });
   expect_unharmed();
 }
@@ -89,12 +87,12 @@ TEST_F(Flooding, WithRefillsOfManyRangesStopsNoNode) {
   expect_unharmed();
 }
 
-TEST_F(Flooding, WithASwollenCounterStopsNoNode) {
-  send(fellow, 1, [](uint64_t /*n*/, pb::Request& request) {
-    request.clear_epoch();
-    pb::CommitCounter& counter = *request.mutable_record_counter()->mutable_counter();
-    counter.set_incarnation(1000);
-    pb::CommitCounter::GetReflection()->MutableUnknownFields(&counter)->AddLengthDelimited(
+TEST_F(Flooding, WithASwollenHeadStopsNoNode) {
+  ASSERT_TRUE(outcome(host.record(0, {})));
+  send(host.computer, 1, [](uint64_t n, pb::Request& request) {
+    pb::SealedHead& head = *request.mutable_record_ledger()->mutable_head();
+    *head.mutable_number() = encode(TestOwner::name(n));
+    pb::SealedHead::GetReflection()->MutableUnknownFields(&head)->AddLengthDelimited(
         99, Bytes(20 * kMiB, 0));
   });
   expect_unharmed();
@@ -109,8 +107,10 @@ void send_a_large_manifest_to_a_full_node(uint64_t disk_bytes) {
   while (host.put(0, 1, segments + 1, 32 * kKiB)) ++segments;
   ASSERT_GT(segments, 50);
   pb::Request request;
-  *request.mutable_put_manifest()->mutable_number() = encode(TestOwner::name(1));
-  request.mutable_put_manifest()->set_manifest(Bytes(kMaxManifestBytes - 64, 'x'));
+  *request.mutable_record_ledger()->mutable_manifest()->mutable_number() =
+      encode(TestOwner::name(1));
+  request.mutable_record_ledger()->mutable_manifest()->set_manifest(
+      Bytes(kMaxManifestBytes - 64, 'x'));
   host.call(0, request);
   pool.world.run_for(10s);
   EXPECT_FALSE(victim.halted()) << "the node has stopped: " << *victim.halted();
@@ -118,10 +118,7 @@ void send_a_large_manifest_to_a_full_node(uint64_t disk_bytes) {
 
 TEST(LargeManifest, StopsNoFullNode) { send_a_large_manifest_to_a_full_node(32 * kMiB); }
 
-TEST(LargeManifest, NorATinyOne) {
-  sim::expect_known_bug("N858", "the node has stopped: the journal has no room left",
-                        [] { send_a_large_manifest_to_a_full_node(4 * kMiB); });
-}
+TEST(LargeManifest, NorATinyOne) { send_a_large_manifest_to_a_full_node(4 * kMiB); }
 
 TEST(InventedHosts, StopNoPoolNode) {
   Flood flood(2 * kMiB);
@@ -130,7 +127,7 @@ TEST(InventedHosts, StopNoPoolNode) {
     flood.send(flood.fellow, kAtOnce, [round](uint64_t n, pb::Request& request) {
       request.set_owner(round * kAtOnce + n + 1);
       request.set_epoch(UINT64_MAX);
-      request.mutable_get_catalog();
+      request.mutable_read_ledger();
     });
   }
   flood.expect_unharmed();

@@ -45,7 +45,6 @@ TEST_F(Forwarding, RefusesADamagedSegmentAndAPartnerThatIsTheNodeItself) {
   request.mutable_put_segment()->set_partner(1);
   EXPECT_TRUE(failed_with(outcome(owner.call(0, request)), Code::corrupt));
   EXPECT_FALSE(owner.put(0, 0, 1));
-  EXPECT_FALSE(owner.publish(0, 0, TestOwner::catalog(1)));
 }
 
 TEST_F(Forwarding, AHostReachesOnlyItsOwnSegmentsAndNoManagersRequests) {
@@ -55,7 +54,7 @@ TEST_F(Forwarding, AHostReachesOnlyItsOwnSegmentsAndNoManagersRequests) {
   other.id = owner.id;
   EXPECT_TRUE(failed_with(other.read(0, 1), Code::invalid));
   pb::Request request;
-  request.mutable_get_catalog();
+  request.mutable_list_ledgers();
   EXPECT_TRUE(failed_with(outcome(owner.call(0, request)), Code::invalid));
 }
 

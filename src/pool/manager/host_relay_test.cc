@@ -19,62 +19,23 @@ struct Relaying : testing::Test {
     request.mutable_relay();
     return owner.call(node, request).relay().version();
   }
-  Result<> carry_catalog(uint32_t node, uint32_t other, const pb::InventoryVersion& version,
-                         const pb::SignedIncarnation& greeting = {}) {
+  Result<> carry_segment(uint32_t node, uint32_t other, const pb::InventoryVersion& version) {
     pb::Request request;
-    *request.mutable_relay()->mutable_others_greeting() = greeting;
     request.mutable_relay()->set_other(other);
     *request.mutable_relay()->mutable_others_version() = version;
-    *request.mutable_put_catalog()->mutable_update() = TestOwner::catalog(++catalogs);
+    request.mutable_put_segment()->set_data("data");
+    request.mutable_put_segment()->set_checksum(checksum("data"));
     return outcome(owner.call(node, request));
   }
 
   TestPool pool{3};
   TestOwner owner{pool};
-  uint64_t catalogs = 0;
 };
 
-TEST_F(Relaying, APartnerThatWasReplacedGetsNoCatalogThroughTheHost) {
-  cut(0, 1);
-  pool.world.run_for(3s);
-  EXPECT_TRUE(carry_catalog(0, 1, version_of(1)));
-  pool.world.run_for(12s);
-  EXPECT_FALSE(carry_catalog(0, 1, version_of(1)));
-  EXPECT_FALSE(carry_catalog(1, 0, version_of(0)));
-}
-
-TEST_F(Relaying, OnlyTheIncarnationThatANodeHasHeardIsItsPartner) {
-  const pb::InventoryVersion earlier = version_of(1);
-  pool.nodes[1].computer.lose_power();
-  pool.start(1);
-  pool.world.run_for(3s);
-  EXPECT_FALSE(carry_catalog(0, 1, earlier));
-  pb::InventoryVersion invented = version_of(1);
-  invented.mutable_incarnation()->set_number(invented.incarnation().number() + 1);
-  EXPECT_FALSE(carry_catalog(0, 1, invented));
-  EXPECT_FALSE(carry_catalog(0, 0, version_of(0)));
-  EXPECT_FALSE(carry_catalog(0, 7, {}));
-  EXPECT_TRUE(carry_catalog(0, 1, version_of(1)));
-  EXPECT_TRUE(owner.publish(1, 0, TestOwner::catalog(++catalogs)));
-}
-
-TEST_F(Relaying, ALaterIncarnationCountsOnlyWithItsOwnNodesSignature) {
-  cut(0, 1);
-  const pb::InventoryVersion earlier = version_of(1);
-  pool.nodes[1].computer.lose_power();
-  pool.start(1);
-  pool.world.run_for(3s);
-  const pb::InventoryVersion later = version_of(1);
-  for (Signer* forger : {&owner.computer.signer, &pool.nodes[2].computer.signer})
-    EXPECT_FALSE(carry_catalog(
-        0, 1, later, sign_claim(*forger, Claim::has_run, PoolNodeId{1}, later.incarnation())));
-  Signer& own = pool.nodes[1].computer.signer;
-  EXPECT_FALSE(carry_catalog(
-      0, 1, later, sign_claim(own, Claim::has_run, PoolNodeId{1}, earlier.incarnation())));
-  EXPECT_TRUE(carry_catalog(0, 1, later,
-                            sign_claim(own, Claim::has_run, PoolNodeId{1}, later.incarnation())));
-  EXPECT_FALSE(carry_catalog(
-      0, 1, earlier, sign_claim(own, Claim::has_run, PoolNodeId{1}, earlier.incarnation())));
+TEST_F(Relaying, OnlyAnotherMemberIsAPartner) {
+  EXPECT_FALSE(carry_segment(0, 0, version_of(0)));
+  EXPECT_FALSE(carry_segment(0, 7, {}));
+  EXPECT_TRUE(carry_segment(0, 1, version_of(1)));
 }
 
 TEST_F(Relaying, AFenceStopsIt) {
@@ -82,7 +43,7 @@ TEST_F(Relaying, AFenceStopsIt) {
   owner.epoch = make_epoch(2, 0);
   owner.fence(0);
   owner.epoch = kFirstEpoch;
-  EXPECT_TRUE(failed_with(carry_catalog(0, 1, version), Code::fenced));
+  EXPECT_TRUE(failed_with(carry_segment(0, 1, version), Code::fenced));
 }
 
 TEST_F(Relaying, APartnerThatAThirdNodeReachesIsReplacedOnlyOnceItHasLostTheCopy) {

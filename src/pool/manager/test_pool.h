@@ -100,15 +100,15 @@ class TestOwner {
     Signer& signer = computer.signer;
     request.set_owner(std::to_underlying(id));
     request.set_epoch(std::to_underlying(epoch));
-    if (request.has_record_progress()) sign(signer, epoch, *request.mutable_record_progress());
-    if (request.has_put_manifest()) sign(signer, *request.mutable_put_manifest());
+    if (request.record_ledger().has_manifest())
+      sign(signer, *request.mutable_record_ledger()->mutable_manifest());
     if (request.has_refill_segment()) {
       pb::RefillSegment& refill = *request.mutable_refill_segment();
       refill.set_generation_signature(
           sign_generation(signer, decode(refill.name()), decode(refill.generation()), summaries));
     }
-    if (request.has_put_catalog()) {
-      pb::CatalogUpdate& update = *request.mutable_put_catalog()->mutable_update();
+    if (request.record_ledger().has_catalog()) {
+      pb::CatalogUpdate& update = *request.mutable_record_ledger()->mutable_catalog();
       if (!has_base(update)) sent_ = {};
       sent_.note(update);
       update.mutable_catalog()->set_digest(sent_.digest());
@@ -195,17 +195,31 @@ class TestOwner {
     return update;
   }
 
-  Result<> publish(uint32_t node, uint32_t partner, const pb::CatalogUpdate& update) {
+  pb::Reply record(uint32_t node, const pb::LedgerRecord& record) {
     pb::Request request;
-    *request.mutable_put_catalog()->mutable_update() = update;
-    request.mutable_put_catalog()->set_partner(partner);
-    return outcome(call(node, request));
+    *request.mutable_record_ledger() = record;
+    return call(node, request);
   }
 
-  pb::FenceReply fence(uint32_t node, CatalogCursor cursor = {}) {
+  // `conflict`: either node has refused the catalog.
+  Result<> publish(uint32_t node, uint32_t other, const pb::CatalogUpdate& update) {
+    pb::LedgerRecord catalog;
+    *catalog.mutable_catalog() = update;
+    for (const uint32_t each : {node, other}) {
+      const pb::Reply reply = record(each, catalog);
+      if (reply.ledger_receipt().refused_catalog()) return fail(Code::conflict);
+      if (!outcome(reply)) return outcome(reply);
+    }
+    return {};
+  }
+
+  pb::LedgerCopy read_ledger(uint32_t node, CatalogCursor cursor = {}) {
     pb::Request request;
-    *request.mutable_fence() = encode(cursor);
-    return call(node, request).fence();
+    *request.mutable_read_ledger()->mutable_catalog() = encode(cursor);
+    return call(node, request).ledger_copy();
+  }
+  pb::CatalogUpdate fence(uint32_t node, CatalogCursor cursor = {}) {
+    return read_ledger(node, cursor).catalog();
   }
 
   OwnerId id;

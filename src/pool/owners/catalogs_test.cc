@@ -42,7 +42,7 @@ struct Catalog {
     uint64_t found = 0;
     CatalogCursor cursor;
     do {
-      const pb::FenceReply reply = owner.fence(node, cursor);
+      const pb::CatalogUpdate reply = owner.fence(node, cursor);
       cursor = {decode(reply.catalog().number()), decode(reply.up_to())};
       for (const pb::Catalog::Segment& segment : reply.catalog().segments()) {
         if (segment.current() != Bytes(bytes, static_cast<char>(number))) return false;
@@ -123,7 +123,7 @@ TEST_F(CatalogParts, ReplaceACatalogOnAFullNodeButDoNotEnlargeIt) {
     EXPECT_TRUE(catalog.is_on(owner, 0));
   }
   catalog.segments *= 4;
-  EXPECT_TRUE(failed_with(catalog.send(owner), Code::no_space));
+  EXPECT_TRUE(failed_with(catalog.send(owner), Code::conflict));
 }
 
 TEST_F(CatalogParts, ADifferenceFitsEveryCatalogSinceItsBase) {
@@ -173,7 +173,7 @@ TEST(CatalogLimits, AnEntryThatCouldNotBePassedOnIsRefusedAndChangesNothing) {
   for (uint32_t node = 0; node < 100'000; ++node)
     (*swollen[4].mutable_catalog()->mutable_incarnations())[node] = 1;
   for (const pb::CatalogUpdate& update : swollen)
-    EXPECT_TRUE(failed_with(owner.publish(0, 1, update), Code::invalid));
+    EXPECT_TRUE(failed_with(owner.publish(0, 1, update), Code::conflict));
   EXPECT_TRUE(sound.is_on(owner, 0) && sound.is_on(owner, 1));
 }
 

@@ -80,7 +80,6 @@ struct GoodRecords : testing::Test {
     sim::Computer& thief = pool.nodes[0].computer;
     thief.boot();
     pb::Request request;
-    request.mutable_inventory_version()->mutable_incarnation()->set_number(100);
     copy.set_checksum(checksum(copy.data()));
     copy.set_slots(kSlots);
     copy.set_last_resort(true);
@@ -206,7 +205,6 @@ TEST_F(GoodRecords, AForgeryWithHolesCostsNoneOfThem) {
   copy.add_holes()->set_length(kBlockSize);
   sim::Computer& thief = pool.nodes[0].computer;
   thief.boot();
-  request.mutable_inventory_version()->mutable_incarnation()->set_number(100);
   Peer peer(thief.process, thief.port, "pool/1", "pool/1");
   EXPECT_TRUE(outcome(pool.world.run(peer.call(request, 10s))));
   for (uint32_t slot = 2; slot < kSlots; ++slot) EXPECT_TRUE(serves(1, slot)) << slot;

@@ -100,6 +100,9 @@ class CachedDisk final : public Nvm {
   Future<Result<>> persist(std::vector<NvmWrite> writes) override {
     return disk_.persist(std::move(writes));
   }
+  void persist_apart(std::vector<NvmWrite> writes, std::function<void(Result<>)> done) override {
+    disk_.persist_apart(std::move(writes), std::move(done));
+  }
 
  private:
   sim::Disk& disk_;

@@ -60,7 +60,7 @@ TEST_F(SignatureSampling, EverySignatureComesBackAfterRenewalsCheckpointsAndARes
     if (i / 3 < tuning::kSignatureSamplesPerOwner) EXPECT_LT(kept[signature].size(), 170);
   }
   for (int i = 0; i < 2000; ++i) {
-    run->journal.append(pool_change::complete_since(i));
+    run->journal.append(pool_change::recovery_phase(pb::WHOLE));
     commit();
   }
   start();

@@ -84,6 +84,9 @@ class Nvm {
   // Writing part of a 4 KiB block that cannot be read fails with `corrupt`, before any sync. Only
   // after that failure may the caller try again, with whole blocks.
   virtual Future<Result<>> persist(std::vector<NvmWrite> writes) = 0;
+  // Writes whole blocks and syncs only those, so it does not queue behind persist(). Any thread may
+  // call it. `done` runs later, on any thread.
+  virtual void persist_apart(std::vector<NvmWrite> writes, std::function<void(Result<>)> done) = 0;
   // The same, for a caller that keeps the writes in case it must try again.
   virtual Future<Result<>> persist_shared(std::shared_ptr<const std::vector<NvmWrite>> writes) {
     return persist(*std::exchange(writes, nullptr));

@@ -27,10 +27,6 @@ bool is_nearly_full(const Link& link) {
   return link->credit.room_bytes() < link->credit.used_bytes() / 8;
 }
 
-bool is_same_process(const pb::InventoryVersion& one, const pb::InventoryVersion& other) {
-  return one.run() == other.run() && one.incarnation().number() == other.incarnation().number();
-}
-
 }  // namespace
 
 PoolLink::PoolLink(Machine machine, const pb::PoolMember& member,
@@ -310,7 +306,7 @@ Task<pb::Reply> PoolLinks::carry(std::array<Link, 2> pair, std::vector<pb::Reply
     relay.set_is_first(i == 0);
     reply = co_await call(pair[i], &PoolLink::writes, request, timeout);
     if (!outcome(reply)) break;
-    if (!is_same_process(reply.relay().version(), introductions[i].relay().version()))
+    if (reply.relay().version().run() != introductions[i].relay().version().run())
       co_return error_reply({Code::unreachable, node_name(pair[i]->id()) + " has restarted"});
   }
   // Otherwise the first node may make another copy, for fear that the second has missed the refill.

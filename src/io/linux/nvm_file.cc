@@ -39,12 +39,14 @@ class NvmFile final : public Nvm {
         options_(std::move(options)),
         file_(std::move(file)),
         uncached_(std::move(uncached)),
+        synchronous_(reopen(file_, O_WRONLY | O_DSYNC | (options_.direct ? O_DIRECT : 0))),
         found_size_(found.st_size),
         // Someone who wants a sparse file makes it beforehand, without any blocks.
         was_new_(found.st_blocks == 0 || ::access(blank_mark_of(options_.path).c_str(), F_OK) == 0),
         ring_(options_.io_uring ? ReadRing::make(loop, file_.get()) : nullptr),
         readers_(loop, tuning::kNvmReaderThreads),
-        writer_(loop, 1) {
+        writer_(loop, 1),
+        apart_writer_(loop, 1) {
     scope_.spawn(halt_once_deleted());
   }
 
@@ -168,6 +170,15 @@ class NvmFile final : public Nvm {
     return promise.future();
   }
 
+  void persist_apart(std::vector<NvmWrite> writes, std::function<void(Result<>)> done) override {
+    apart_writer_.run_detached(
+        [this, writes = std::move(writes), done = std::move(done)]() mutable {
+          const int error = write_all(synchronous_.get(), writes, options_.direct);
+          wait_until(loop_.now() + options_.write_latency);
+          done(error == 0 ? still_exists() : failed("write", error));
+        });
+  }
+
  private:
   bool holds(uint64_t offset, uint64_t length) const {
     return offset <= size() && length <= size() - offset;
@@ -180,6 +191,10 @@ class NvmFile final : public Nvm {
   void add_read_latency(Callback meanwhile) const {
     const Time done = loop_.now() + options_.read_latency;
     meanwhile();
+    wait_until(done);
+  }
+
+  void wait_until(Time done) const {
     std::this_thread::sleep_until(done - tuning::kMaxLatencySpin);
     while (loop_.now() < done) {
     }
@@ -304,12 +319,14 @@ class NvmFile final : public Nvm {
   const NvmFileOptions options_;
   const Fd file_;
   const Fd uncached_;  // Opened once, so that a lack of descriptors sends no read to the cache.
+  const Fd synchronous_;
   const uint64_t found_size_;
   const bool was_new_;
   std::atomic<bool> is_accepted_ = false;  // The node has written to it.
   std::unique_ptr<ReadRing> ring_;
   ThreadPool readers_;
   ThreadPool writer_;
+  ThreadPool apart_writer_;
   Scope scope_;
 };
 

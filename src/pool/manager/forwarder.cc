@@ -2,7 +2,6 @@
 
 #include "base/limits.h"
 #include "base/rare_path.h"
-#include "format/catalog_update.h"
 #include "io/gather.h"
 #include "io/on_worker.h"
 #include "rpc/server.h"
@@ -165,51 +164,6 @@ Result<> SegmentForwarder::check_room_for_repairs(uint64_t bytes) const {
   if (kept == 0 || kept + bytes <= grants_.room()) return {};
   rare_path<"forwarder: new data gives way to repairs">();
   return fail(Code::no_space, "this pool node keeps its last room for missing second copies");
-}
-
-Task<pb::Reply> CatalogForwarder::put(PoolNodeId sender, pb::Request request) {
-  const pb::PutCatalog& put =
-      request.has_put_catalog() ? request.put_catalog() : request.hand_over_catalog();
-  const PoolNodeId partner{put.partner()};
-  const bool is_second = partner == membership_.self();
-  if (const auto reached = reach(peers_, membership_.self(), partner); !is_second && !reached) {
-    co_return error_reply(reached.error());
-  }
-  const auto paired = is_second ? check_term(sender, request.inventory_version().term())
-                                : check_term(partner, peers_.term_of(partner));
-  if (!paired) co_return error_reply(paired.error());
-  if (const auto open = check_not_leaving(membership_); !open) co_return error_reply(open.error());
-  const OwnerId owner{request.owner()};
-  const auto added = request.has_put_catalog() ? catalogs_.add(owner, put.update())
-                                               : catalogs_.add_from_peer(owner, put.update());
-  if (!added) co_return error_reply(added.error());
-  // A draft promises nothing, but the room for its next part is judged by what has been applied. A
-  // hand-over ends at an earlier part too, if that finds the catalog here already.
-  std::optional<Future<>> committed;
-  std::optional<Future<bool>> recorded;
-  if (is_unfinished(put.update()) && number_of(put.update()) > catalogs_.highest(owner)) {
-    committed.emplace(journal_.durable());
-  } else {
-    recorded.emplace(third_record_.durable(is_second ? sender : partner));
-  }
-  pb::Reply reply;
-  if (!is_second) reply = co_await peers_.call(partner, std::move(request));
-  if (committed) co_await *committed;
-  if (recorded && !co_await *recorded) {
-    reply.set_third_nodes_needed(
-        std::max(reply.third_nodes_needed(), third_record_.third_nodes_needed()));
-  }
-  if (outcome(reply) &&
-      (is_second || catalogs_.highest_durable(owner) < decode(reply.catalog_number())))
-    *reply.mutable_catalog_number() = encode(catalogs_.highest_durable(owner));
-  co_return reply;
-}
-
-Result<> CatalogForwarder::check_term(PoolNodeId other, uint64_t term) const {
-  if (term >= pairings_.min_term(other)) return {};
-  rare_path<"catalogs: a node that was absent is refused as a partner">();
-  return fail(Code::unreachable,
-              node_name(other) + " was absent, and has yet to rejoin through etcd");
 }
 
 }  // namespace tierswap

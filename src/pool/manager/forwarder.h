@@ -1,18 +1,12 @@
-// Stores a segment or a catalog on two nodes. The first node appends its copy to the journal,
-// relays the same request to the partner while that is being written, and answers when both copies
-// are durable. A node knows that it is the second because the request names it as the partner.
-//
-// Invariant: the first node appends before it relays. So whatever the partner has acknowledged, a
-// later fence or catch-up also finds on the first node.
+// Stores a segment on two nodes. The first node appends its copy to the journal, relays the same
+// request to the partner while that is being written, and answers when both copies are durable.
 #pragma once
 
 #include "pool/manager/precheck.h"
 #include "pool/membership/membership.h"
 #include "pool/membership/peers.h"
-#include "pool/owners/catalogs.h"
+#include "pool/owners/fences.h"
 #include "pool/owners/grants.h"
-#include "pool/recovery/pairings.h"
-#include "pool/recovery/third_record.h"
 #include "pool/repair/rebalancer.h"
 #include "pool/repair/replica_tracker.h"
 #include "pool/repair/scrub.h"
@@ -64,32 +58,6 @@ class SegmentForwarder {
   ReplicaTracker& replicas_;
   Rebalancer& rebalancer_;
   Scrub& scrub_;
-};
-
-class CatalogForwarder {
- public:
-  CatalogForwarder(Journal& journal, Catalogs& catalogs, const Membership& membership, Peers& peers,
-                   const Pairings& pairings, ThirdRecord& third_record)
-      : journal_(journal),
-        catalogs_(catalogs),
-        membership_(membership),
-        peers_(peers),
-        pairings_(pairings),
-        third_record_(third_record) {}
-
-  // Either node's side of `put_catalog` or `hand_over_catalog`. `sender` matters only if the
-  // request names this node as the partner.
-  Task<pb::Reply> put(PoolNodeId sender, pb::Request request);
-
- private:
-  Result<> check_term(PoolNodeId other, uint64_t term) const;
-
-  Journal& journal_;
-  Catalogs& catalogs_;
-  const Membership& membership_;
-  Peers& peers_;
-  const Pairings& pairings_;
-  ThirdRecord& third_record_;
 };
 
 }  // namespace tierswap

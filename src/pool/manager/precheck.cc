@@ -46,7 +46,7 @@ Result<Digest> check_refill(Signer& signer, OwnerId owner, const pb::RefillSegme
 }  // namespace
 
 bool is_relayed(const pb::Request& request) {
-  return request.has_put_segment() || request.has_refill_segment() || request.has_put_catalog();
+  return request.has_put_segment() || request.has_refill_segment();
 }
 
 Precheck precheck(Signer& signer, uint64_t block_bytes, const pb::Request& request,

@@ -192,7 +192,6 @@ pb::Credit Grants::credit(OwnerId owner) const {
   credit.set_max_reservation_bytes(max_reservation(account));
   credit.set_used_bytes(store_.used_by(owner));
   credit.set_granted_bytes(grant_of(owner));
-  credit.set_incarnation(journal_.counter().incarnation);
   credit.set_block_bytes(journal_.extent_bytes());
   credit.set_others_bytes(total_.booked - account.claims.booked);
   credit.set_room_bytes(room_for(owner, Purpose::new_data));

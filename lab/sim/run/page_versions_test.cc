@@ -262,7 +262,7 @@ TEST_F(PageVersions, DeadPoolPagesAreReportedInBatches) {
     observe(from, to, message);
     pb::Request request;
     if (&from == &host.computer().port && request.ParseFromString(Bytes(message)) &&
-        request.has_put_catalog())
+        request.record_ledger().has_catalog())
       ++catalogs;
   };
   for (size_t i = 0; i < 20; ++i) {

@@ -21,6 +21,9 @@ class SlowToOtherThreads final : public Nvm {
   Future<Result<>> persist(std::vector<NvmWrite> writes) override {
     return disk_.persist(std::move(writes));
   }
+  void persist_apart(std::vector<NvmWrite> writes, std::function<void(Result<>)> done) override {
+    disk_.persist_apart(std::move(writes), std::move(done));
+  }
   Reader reader_for(Loop& /*loop*/) override {
     return [this](ByteRange range, Cache /*cache*/) {
       return held.emplace_back(range, Promise<Result<Bytes>>()).second.future();

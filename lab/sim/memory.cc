@@ -45,6 +45,11 @@ Result<> Memory::install(PageNo first, ByteView contents) {
     frame.is_protected = false;
     if (++resident_ > binding_limit_) violation("over the resident limit of {}", binding_limit_);
   }
+  const PageRange range = range_around(first);
+  if (range.end() <= pages() && std::ranges::all_of(frames(range), &Frame::present) &&
+      world_.random().chance(0.1)) {
+    for (Frame& frame : frames(range)) frame.is_huge = true;  // As khugepaged may do.
+  }
   audit();
   wake({first, count});
   return {};
@@ -52,6 +57,10 @@ Result<> Memory::install(PageNo first, ByteView contents) {
 
 bool Memory::protect(PageRange pages) {
   if (world_.random().chance(0.002)) return false;
+  for (PageNo page = pages.first; page < pages.end(); ++page) {
+    // Linux may collapse a range by itself, so a protected page too can be in a huge one.
+    if (!split(range_around(page)) && world_.random().chance(0.5)) return false;
+  }
   for (Frame& frame : frames(pages)) frame.is_protected = true;
   return true;
 }
@@ -77,14 +86,40 @@ Bytes Memory::read(PageRange pages) const {
   return contents;
 }
 
-void Memory::discard(PageRange pages) {
+std::vector<PageNo> Memory::discard(PageRange pages) {
   audit();
-  for (Frame& frame : frames(pages)) {
+  std::vector<PageNo> staying;
+  for (PageNo page = pages.first; page < pages.end(); ++page) {
+    Frame& frame = frames_.at(page);
+    if (!split(range_around(page))) {
+      if (!frame.saved) frame.content = kZeros;
+      staying.push_back(page);
+      continue;
+    }
     if (std::exchange(frame.present, false)) --resident_;
     frame.content = kZeros;
     frame.mapped = false;
   }
   set_resident_limit(resident_limit_);
+  return staying;
+}
+
+Result<> Memory::collapse(PageRange range) {
+  if (world_.random().chance(0.1))
+    return fail(world_.random().chance(0.5) ? Code::conflict : Code::io);
+  for (Frame& frame : frames(range)) {
+    if (!frame.present) violation("a collapse at page {} meets a hole", range.first);
+    frame.is_protected = false;
+    frame.is_huge = frame.mapped = true;
+  }
+  return {};
+}
+
+bool Memory::split(PageRange range) {
+  if (!frames_.at(range.first).is_huge) return true;
+  if (world_.random().chance(0.3)) return false;
+  for (Frame& frame : frames(range)) frame.is_huge = frame.mapped = false;
+  return true;
 }
 
 void Memory::set_resident_limit(uint32_t pages) {

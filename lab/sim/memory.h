@@ -29,7 +29,10 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   void unprotect(PageRange pages) override;
   void wake(PageRange pages) override;
   Bytes read(PageRange pages) const override;
-  void discard(PageRange pages) override;
+  std::vector<PageNo> discard(PageRange pages) override;
+  Result<uint32_t> pages_per_huge_page() const override { return kRangePages; }
+  Result<> collapse(PageRange range) override;
+  bool split(PageRange range) override;
   bool is_saved(PageNo page) const override { return frames_.at(page).saved; }
   void set_saved(PageNo page, bool saved) override { frames_.at(page).saved = saved; }
   Version noted_version(PageNo page) const override { return frames_.at(page).version; }
@@ -58,6 +61,8 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   std::function<void()> audit = [] {};
 
  private:
+  static constexpr uint32_t kRangePages = 4;  // Simulated guests are tiny.
+
   struct Frame {
     ContentId content = kZeros;
     Version version = Version::none;
@@ -65,6 +70,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
     bool is_protected = false;
     bool saved = false;
     bool mapped = false;
+    bool is_huge = false;
   };
   struct Free {
     PageRange pages;
@@ -72,6 +78,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   };
 
   std::span<Frame> frames(PageRange pages);
+  static PageRange range_around(PageNo page) { return {page - page % kRangePages, kRangePages}; }
   void deliver_soon();
   void deliver();
 

@@ -83,6 +83,8 @@ Json vm_json(const pb::VmStatus& vm) {
           {"weight", vm.memory().weight()},
           {"resident_bytes", vm.memory().held_bytes()},
           {"working_set_bytes", vm.memory().working_set_bytes()},
+          {"huge_bytes", vm.memory().huge_bytes()},
+          {"why_no_huge_pages", vm.memory().why_no_huge_pages()},
           {"used_bytes", (vm.local_pages() + vm.pool_pages()) * kPageSize},
           {"dram_bytes", vm.dram_pages() * kPageSize},
           {"local_bytes", vm.local_pages() * kPageSize},

@@ -94,7 +94,7 @@ Result<> DaemonLink::follow_next_notice() {
   const Result<attach::Notice> notice = attach::receive_notice(socket_);
   if (!notice) return fail(notice);
   if (notice->kind == attach::Notice::Kind::unmap) {
-    unmap(notice->pages);
+    advise(notice->pages, MADV_DONTNEED);
     return {};
   }
   const std::scoped_lock lock(mutex_);
@@ -102,17 +102,18 @@ Result<> DaemonLink::follow_next_notice() {
     freeing_.reset();
     freed_.notify_one();
   } else {
+    advise(notice->pages, MADV_HUGEPAGE);
     admitted_ = true;
     if (freeing_) attach::send_free(socket_, *freeing_);
   }
   return {};
 }
 
-// It makes the system call itself, because `tierswap run` turns the C library's into a free.
-void DaemonLink::unmap(PageRange pages) const {
+// It makes the system call itself, because `tierswap run` gives the C library's another meaning.
+void DaemonLink::advise(PageRange pages, int advice) const {
   if (uint64_t{pages.first} + pages.count > options_.hello.pages) return;
   ::syscall(SYS_madvise, options_.hello.address + pages.first * kPageSize, pages.count * kPageSize,
-            MADV_DONTNEED);
+            advice);
 }
 
 Result<> DaemonLink::reconnect() {

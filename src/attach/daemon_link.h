@@ -36,7 +36,7 @@ class DaemonLink {
   Result<> lock();
   Result<> connect();
   Result<> follow_next_notice();
-  void unmap(PageRange pages) const;
+  void advise(PageRange pages, int advice) const;
   Result<> reconnect();
   void reconnect_loop();
   bool closes_within(int milliseconds) const;

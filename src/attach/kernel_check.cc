@@ -11,6 +11,7 @@ namespace {
 using KernelVersion = std::array<uint32_t, 3>;
 
 constexpr KernelVersion kOldestKernel = {6, 1, 8};
+constexpr KernelVersion kOldestKernelToCollapse = {6, 6, 0};
 
 // What is missing or is no number counts as zero.
 KernelVersion version_at_start_of(std::string_view text) {
@@ -24,6 +25,18 @@ KernelVersion version_at_start_of(std::string_view text) {
 }
 
 }  // namespace
+
+utsname running_kernel() {
+  utsname kernel{};
+  ::uname(&kernel);
+  return kernel;
+}
+
+Result<> check_collapse(std::string_view release) {
+  if (version_at_start_of(release) >= kOldestKernelToCollapse) return {};
+  return fail(Code::invalid,
+              fmt::format("they are safe only on Linux 6.6 or later, and this is {}", release));
+}
 
 Result<> check_kernel(std::string_view release, std::string_view build) {
   // Debian 12 calls each of its kernels 6.1.0, and has the real version in the name of the build.

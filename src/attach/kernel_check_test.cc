@@ -22,5 +22,12 @@ TEST(KernelCheck, GoesByTheRealVersionOfADebianKernel) {
   EXPECT_FALSE(check_kernel("6.1.0-1-amd64", "#1 SMP PREEMPT_DYNAMIC Debian 6.1.4-1 (2023-01-07)"));
 }
 
+TEST(KernelCheck, AllowsHugePagesOnlyWhereACollapseLeavesHoles) {
+  for (const char* release : {"6.6", "6.12.9+bpo-amd64", "7.0.0"})
+    EXPECT_TRUE(check_collapse(release));
+  for (const char* release : {"6.1.0-40-amd64", "6.3.13", ""})
+    EXPECT_FALSE(check_collapse(release));
+}
+
 }  // namespace
 }  // namespace tierswap

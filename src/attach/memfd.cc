@@ -34,6 +34,11 @@ bool is_sealed_memfd(const Fd& fd, uint64_t bytes) {
          system.f_type == TMPFS_MAGIC;
 }
 
+bool has_page(const Fd& memfd, PageNo page) {
+  const auto offset = static_cast<off_t>(page * kPageSize);
+  return ::lseek(memfd.get(), offset, SEEK_DATA) == offset;
+}
+
 Mapping::~Mapping() {
   if (!bytes_.empty()) ::munmap(bytes_.data(), bytes_.size());
 }
@@ -44,6 +49,23 @@ Result<Mapping> Mapping::of(const Fd& fd, uint64_t bytes, void* address) {
   if (start == MAP_FAILED) return fail_errno("cannot map a memfd");
   Mapping mapping;
   mapping.bytes_ = {static_cast<char*>(start), bytes};
+  return mapping;
+}
+
+Result<Mapping> Mapping::aligned(const Fd& fd, uint64_t bytes, uint64_t offset) {
+  const uint64_t room = bytes + kHugePageSize;
+  void* reserved = ::mmap(nullptr, room, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (reserved == MAP_FAILED) return fail_errno("cannot map a memfd");
+  Mapping mapping;
+  mapping.bytes_ = {static_cast<char*>(reserved), room};
+  const uint64_t skipped = round_up(mapping.address(), kHugePageSize) - mapping.address();
+  if (::mmap(mapping.as<char>(skipped), bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
+             fd.get(), static_cast<off_t>(offset)) == MAP_FAILED) {
+    return fail_errno("cannot map a memfd");
+  }
+  if (skipped > 0) ::munmap(reserved, skipped);
+  ::munmap(mapping.as<char>(skipped + bytes), kHugePageSize - skipped);
+  mapping.bytes_ = mapping.bytes_.subspan(skipped, bytes);
   return mapping;
 }
 

@@ -3,14 +3,21 @@
 
 #include <span>
 
+#include "base/ids.h"
+#include "base/limits.h"
 #include "io/linux/fd.h"
 
 namespace tierswap {
+
+inline constexpr uint32_t kPagesPerHugePage = 512;
+inline constexpr uint64_t kHugePageSize = kPagesPerHugePage * kPageSize;
 
 Result<Fd> create_memfd(const char* name, uint64_t bytes);
 
 // Whether a descriptor from another process is what create_memfd() makes.
 bool is_sealed_memfd(const Fd& fd, uint64_t bytes);
+
+bool has_page(const Fd& memfd, PageNo page);
 
 // Owns a shared, writable mapping.
 class Mapping {
@@ -25,6 +32,8 @@ class Mapping {
 
   // With an address, it replaces whatever is mapped there.
   static Result<Mapping> of(const Fd& fd, uint64_t bytes, void* address = nullptr);
+  // At a new address at which huge pages can be mapped.
+  static Result<Mapping> aligned(const Fd& fd, uint64_t bytes, uint64_t offset = 0);
 
   std::span<char> bytes() const { return bytes_; }
   uint64_t address() const { return reinterpret_cast<uint64_t>(bytes_.data()); }

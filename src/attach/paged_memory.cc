@@ -16,16 +16,17 @@ struct SharedFile {
   Mapping mapping;
 };
 
-Result<SharedFile> share(const char* name, uint64_t bytes, void* address = nullptr) {
+Result<SharedFile> share(const char* name, uint64_t bytes, void* address) {
   Result<Fd> fd = create_memfd(name, bytes);
   if (!fd) return fail(fd);
-  Result<Mapping> mapping = Mapping::of(*fd, bytes, address);
+  Result<Mapping> mapping =
+      address == nullptr ? Mapping::aligned(*fd, bytes) : Mapping::of(*fd, bytes, address);
   if (!mapping) return fail(mapping);
   return SharedFile{std::move(*fd), std::move(*mapping)};
 }
 
 // Registers the memory with a new userfaultfd. Forks, huge pages and core dumps are turned off for
-// it, because each would fill holes with zeros without asking the daemon.
+// it, because each could turn absent pages into zeros. The daemon may allow huge pages again.
 Result<Userfaultfd> register_faults(const Mapping& memory, bool kernel_faults) {
   const std::span<char> bytes = memory.bytes();
   if (::madvise(bytes.data(), bytes.size(), MADV_DONTFORK) != 0 ||

@@ -51,9 +51,9 @@ Result<Request> receive_hello(const Fd& socket);
 
 struct Notice {
   enum class Kind : uint8_t {
-    admitted,
-    freed,  // The range that the guest last sent now reads as zeros.
-    unmap,  // The guest should call MADV_DONTNEED on the pages, which keeps their contents.
+    admitted,  // The guest may call MADV_HUGEPAGE on the pages, which are all or none.
+    freed,     // The range that the guest last sent now reads as zeros.
+    unmap,     // The guest should call MADV_DONTNEED on the pages, which keeps their contents.
   };
 
   Kind kind = Kind::admitted;

@@ -5,7 +5,6 @@
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
-#include <sys/utsname.h>
 
 #include <algorithm>
 #include <fstream>
@@ -51,17 +50,13 @@ Result<uint64_t> features_of(const Fd& fd) {
 }  // namespace
 
 Result<Userfaultfd> Userfaultfd::create(Region region, bool kernel_faults) {
-  utsname kernel{};
-  ::uname(&kernel);
+  const utsname kernel = running_kernel();
   if (const Result<> fit = check_kernel(kernel.release, kernel.version); !fit) return fail(fit);
   Result<Fd> fd = open_userfaultfd(kernel_faults);
   if (!fd) return fail(fd);
   Userfaultfd made(std::move(*fd), region);
   uffdio_api api{.api = UFFD_API, .features = kFeatures};
-  uffdio_register registration{.range = made.range_of({0, region.pages}),
-                               .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
-  if (::ioctl(made.fd(), UFFDIO_API, &api) != 0 ||
-      ::ioctl(made.fd(), UFFDIO_REGISTER, &registration) != 0) {
+  if (::ioctl(made.fd(), UFFDIO_API, &api) != 0 || !made.set_registered({0, region.pages}, true)) {
     return fail_errno(
         "userfaultfd cannot protect shared memory; the kernel needs CONFIG_PTE_MARKER_UFFD_WP");
   }
@@ -127,6 +122,13 @@ bool Userfaultfd::set_protected(PageRange pages, bool on) const {
   uffdio_writeprotect request{.range = range_of(pages),
                               .mode = on ? UFFDIO_WRITEPROTECT_MODE_WP : 0};
   return ::ioctl(fd(), UFFDIO_WRITEPROTECT, &request) == 0;
+}
+
+bool Userfaultfd::set_registered(PageRange pages, bool on) const {
+  uffdio_register request{.range = range_of(pages),
+                          .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
+  return (on ? ::ioctl(fd(), UFFDIO_REGISTER, &request)
+             : ::ioctl(fd(), UFFDIO_UNREGISTER, &request.range)) == 0;
 }
 
 void Userfaultfd::wake(PageRange pages) const {

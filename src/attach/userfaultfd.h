@@ -40,6 +40,9 @@ class Userfaultfd {
   bool set_protected(PageRange pages, bool on) const;
   void wake(PageRange pages) const;
 
+  // While pages are not registered, a touch fills a hole with zeros, and none can be protected.
+  bool set_registered(PageRange pages, bool on) const;
+
  private:
   Userfaultfd(Fd fd, Region region) : fd_(std::move(fd)), region_(region) {}
   uffdio_range range_of(PageRange pages) const;

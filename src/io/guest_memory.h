@@ -67,7 +67,17 @@ class GuestMemory {
   virtual void wake(PageRange pages) = 0;
   // A hole reads as zeros, and stays. It stops short at a page with a hardware memory error.
   virtual Bytes read(PageRange pages) const = 0;
-  virtual void discard(PageRange pages) = 0;  // Makes holes, and wakes nobody.
+  // Makes holes, and wakes nobody. It returns the pages that are still present, in order, because
+  // they are in a huge page that cannot be split now. Those that are not saved have become zeros.
+  [[nodiscard]] virtual std::vector<PageNo> discard(PageRange pages) = 0;
+
+  // An aligned range of this many pages can become one huge page. An error says why none can.
+  // All of a huge page is mapped at once. Protecting or discarding a part of it splits it.
+  virtual Result<uint32_t> pages_per_huge_page() const = 0;
+  // Every page of the range must be present and unprotected until this returns, which takes about a
+  // millisecond. It fails with `conflict` if it is another guest's turn.
+  virtual Result<> collapse(PageRange range) = 0;
+  virtual bool split(PageRange range) = 0;  // Whether the range is in small pages now.
 
   // One flag a page, for the pager's use, clear in a new guest: "this page, if it is a hole, is
   // in the swap space". A hole without it is zeros, whatever the swap space holds.

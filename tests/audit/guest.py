@@ -2,7 +2,7 @@
 
     python3 -m tests.audit.guest HISTORY URI
 
-The URI is 'memory:///VM?socket=PATH&pages=N&resident=N[&pause_ms=MEAN][&idle=1][&freeing=1][&unmapping=1][&thrashing=1][&reading=1]'
+The URI is 'memory:///VM?socket=PATH&pages=N&resident=N[&pause_ms=MEAN][&idle=1][&freeing=1][&unmapping=1][&thrashing=1][&reading=1][&pinning=1]'
 
 With &borrows=1 it may hold more than `resident`, and only its host's budget binds it. With &busy_s=N it works for N seconds and rests for as many, in turns.
 """
@@ -130,7 +130,17 @@ class ReadingHabits(Habits):
         lane.load([page % self.memory.pages for page in range(first, first + 64)])
 
 
-HABITS = {"reading": ReadingHabits, "freeing": FreeingHabits, "unmapping": UnmappingHabits, "thrashing": ThrashingHabits}
+class PinningHabits(ThrashingHabits):
+    """Threads that seldom free, so that ranges become huge pages, and that pin pages, so that those cannot be split."""
+
+    WEIGHTS = 20, 15, 25, 8, 10, 15, 1
+
+    def choose(self):
+        threading.Thread(target=self.memory.pin, args=[random.randrange(self.memory.pages), random.random() ** 8 / 2]).start()
+        return super().choose()
+
+
+HABITS = {"pinning": PinningHabits, "reading": ReadingHabits, "freeing": FreeingHabits, "unmapping": UnmappingHabits, "thrashing": ThrashingHabits}
 
 
 class Life:

@@ -11,11 +11,11 @@ import struct
 import subprocess
 import tempfile
 import time
-from ctypes import c_char, c_double, c_uint64, c_void_p
+from ctypes import c_double, c_uint64, c_void_p
 from pathlib import Path
 
 from tests.audit.stamps import PAGE
-from tests.harness.memory_guest import ADMITTED, NOTICE, UNMAP, Frees
+from tests.harness.memory_guest import ADMITTED, NOTICE, UNMAP, Frees, map_aligned
 
 MEMFD = "audit-memory"
 
@@ -57,11 +57,10 @@ class Memory:
         """Unless it `unmaps` pages when the daemon asks, all of them seem to be in use, and any may be evicted."""
         bitmap_pages = -(-pages // (8 * PAGE))
         self.path, self.pages, self.descriptors = path, pages, [shared(MEMFD, pages), userfaultfd(), shared("notes", 1 + 2 * bitmap_pages)]
-        self.view, self.unmaps, self.frees = mmap.mmap(self.descriptors[0], 0), unmaps, Frees()
-        self.base = ctypes.addressof(c_char.from_buffer(self.view))
+        self.base, self.unmaps, self.frees = map_aligned(self.descriptors[0], pages * PAGE), unmaps, Frees()
         self.hello = b"tswpmem4" + struct.pack("=QII", self.base, pages, limit)
         fcntl.ioctl(self.descriptors[1], 0xC018AA3F, struct.pack("=QQQ", 0xAA, 0x1120, 0))  # UFFDIO_API
-        fcntl.ioctl(self.descriptors[1], 0xC020AA00, struct.pack("=QQQQ", self.base, len(self.view), 3, 0))  # UFFDIO_REGISTER
+        fcntl.ioctl(self.descriptors[1], 0xC020AA00, struct.pack("=QQQQ", self.base, pages * PAGE, 3, 0))  # UFFDIO_REGISTER
 
     def try_lock(self):
         try:
@@ -97,10 +96,18 @@ class Memory:
         if libc.madvise(c_void_p(self.base + pages[0] * PAGE), c_uint64(len(pages) * PAGE), mmap.MADV_DONTNEED) != 0:
             raise OSError("MADV_DONTNEED failed")
 
+    def pin(self, page: int, seconds: float) -> None:
+        """Holds a reference to the page, if it is present, as a direct write from it does."""
+        ends = os.pipe()
+        libc.vmsplice(ends[1], struct.pack("=QQ", self.base + page * PAGE, 1), c_uint64(1), 0)
+        time.sleep(seconds)
+        for end in ends:
+            os.close(end)
+
     def frames(self):
         return os.fstat(self.descriptors[0]).st_blocks // 8
 
     def resident(self):
         present = ctypes.create_string_buffer(self.pages)
-        libc.mincore(c_void_p(self.base), c_uint64(len(self.view)), present)
+        libc.mincore(c_void_p(self.base), c_uint64(self.pages * PAGE), present)
         return [page for page, flags in enumerate(present.raw) if flags & 1]

@@ -11,6 +11,7 @@ from tests.audit.lanes import LANES
 from tests.audit.memory import Memory
 from tests.audit.stages import during, populate
 from tests.audit.stamps import PAGE
+from tests.harness.memory_guest import can_have_huge_pages
 
 
 def await_filled(rig, *names):
@@ -154,17 +155,41 @@ def one_kind(rig):
     rig.expect(admits_client(rig.uris["cold"]), "a disk refused its client")
 
 
+def set_limit(rig, name: str, pages: int) -> None:
+    began = time.time()
+    rig.expect(rig.command("vm", "set", name, f"--resident={pages * PAGE}", "--no-wait").returncode == 0, f"{pages} pages were refused")
+    rig.log.note("limit", vm=name, pages=pages, began=began)
+
+
 def changed_limit(rig):
     """A new resident limit is reached, and then kept, also by the next daemon."""
     start_hammering(rig, host_nvm="4MiB")
     for pages in 64, 1024, 256, 32, 1536, 16:
-        began = time.time()
-        rig.expect(rig.command("vm", "set", "wide", f"--resident={pages * PAGE}", "--no-wait").returncode == 0, f"{pages} pages were refused")
-        rig.log.note("limit", vm="wide", pages=pages, began=began)
+        set_limit(rig, "wide", pages)
         during(rig.down("host/0"), 0, 1)
         rig.wait_for("the guest to shrink", lambda: rig.noted("wide", "frames")[-1]["most"] <= pages, patience_s=20)
         time.sleep(1)
         rig.heal()
+
+
+def huge_pages(rig) -> None:
+    """Hammering guests get huge pages and must give them up again, while they pin some and their daemon dies."""
+    rig.start()
+    names, pages = ("pinning", "thrashing"), 4096
+    for name in names:
+        rig.add_guest(name, 0, pages * PAGE >> 20, pages, **{name: 1})
+    await_filled(rig, *names)
+    for limit in 3500, 2048, 256, 3000, 1024, 4000:
+        if can_have_huge_pages():
+            rig.wait_for("a huge page", lambda: rig.vm("pinning")["huge_bytes"])
+        for new_limit in limit, pages:
+            for name in names:
+                set_limit(rig, name, new_limit)
+            for _ in range(3):
+                time.sleep(1.5 * random.random() ** 2)
+                during(random.choice([rig.down, rig.down, rig.paused])("host/0"), 0.05, 0)
+            rig.heal()
+            rig.wait_for("the guests to shrink", lambda: all(rig.noted(name, "frames")[-1]["most"] <= new_limit for name in names))
 
 
 def nowhere_to_go(rig):

@@ -6,13 +6,17 @@ import fcntl
 import mmap
 import os
 import platform
+import re
 import socket
 import struct
 import threading
 import time
 import unittest
+import weakref
+from pathlib import Path
 
-PAGE = 4096
+PAGE, HUGE_PAGE = 4096, 2 << 20
+MAP_FIXED = 0x10
 SYS_USERFAULTFD = {"x86_64": 323, "aarch64": 282}[platform.machine()]
 UFFDIO_API, UFFDIO_REGISTER = 0xC018AA3F, 0xC020AA00
 FEATURES = 1 << 5 | 1 << 8 | 1 << 12  # Shared memory, thread ids, protection.
@@ -22,6 +26,8 @@ ADMITTED, FREED, UNMAP = range(3)
 UNREACHABLE = 6
 
 libc = ctypes.CDLL(None, use_errno=True)
+libc.mmap.restype = ctypes.c_ssize_t
+libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long]
 
 
 def sealed_memfd(size):
@@ -29,6 +35,24 @@ def sealed_memfd(size):
     os.ftruncate(fd, size)
     fcntl.fcntl(fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SEAL)
     return fd
+
+
+def map_aligned(fd: int, size: int) -> int:
+    """Maps a file at an address that allows huge pages."""
+    reserved = libc.mmap(None, size + HUGE_PAGE, 0, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
+    address = reserved + -reserved % HUGE_PAGE
+    if reserved == -1 or libc.mmap(address, size, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | MAP_FIXED, fd, 0) != address:
+        raise OSError(ctypes.get_errno(), "cannot map the guest's memory")
+    return address
+
+
+def can_have_huge_pages() -> bool:
+    return os.geteuid() == 0 and [int(part) for part in re.findall(r"\d+", platform.release())[:2]] >= [6, 6]
+
+
+def mapped_huge(pid: int) -> int:
+    """The bytes of shared memory that a process maps with huge pages."""
+    return int(re.findall(r"ShmemPmdMapped:\s*(\d+)", Path(f"/proc/{pid}/smaps_rollup").read_text())[0]) * 1024
 
 
 class Frees:
@@ -76,9 +100,9 @@ class MemoryGuest:
         self.memory = sealed_memfd(pages * PAGE)
         self.notes = sealed_memfd(PAGE * (3 + 2 * ((pages - 1) // (8 * PAGE))))
         fcntl.ioctl(self.faults, UFFDIO_API, struct.pack("3Q", 0xAA, FEATURES, 0))
-        self._mapping = mmap.mmap(self.memory, pages * PAGE)
-        self._mapping.madvise(mmap.MADV_DONTFORK)
-        self.address = ctypes.addressof(ctypes.c_char.from_buffer(self._mapping))
+        self.address = map_aligned(self.memory, pages * PAGE)
+        weakref.finalize(self, libc.munmap, ctypes.c_void_p(self.address), ctypes.c_size_t(pages * PAGE)).atexit = False
+        self.advise(0, pages, mmap.MADV_DONTFORK)
         fcntl.ioctl(self.faults, UFFDIO_REGISTER, struct.pack("4Q", self.address, pages * PAGE, MISSING | WRITE_PROTECT, 0))
         self._frees = Frees()
         self.lock = os.open(path + ".lock", os.O_RDWR)
@@ -140,11 +164,14 @@ class MemoryGuest:
         ctypes.memmove(contents, self.address + page * PAGE, PAGE)
         return contents.raw
 
-    def free(self, page):
-        self._frees.free(page, 1)
+    def free(self, page, count=1):
+        self._frees.free(page, count)
 
     def unmap(self, first, count):
-        assert libc.madvise(ctypes.c_void_p(self.address + first * PAGE), count * PAGE, mmap.MADV_DONTNEED) == 0
+        self.advise(first, count, mmap.MADV_DONTNEED)
+
+    def advise(self, first: int, count: int, advice: int) -> None:
+        assert libc.madvise(ctypes.c_void_p(self.address + first * PAGE), ctypes.c_size_t(count * PAGE), advice) == 0
 
     def first_absent_page(self):
         return os.lseek(self.memory, 0, os.SEEK_HOLE) // PAGE

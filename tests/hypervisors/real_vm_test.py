@@ -12,6 +12,7 @@ from pathlib import Path
 
 from tests.harness.cluster import Cluster
 from tests.harness.linux_guest import LinuxGuest, qemu_command
+from tests.harness.memory_guest import can_have_huge_pages, mapped_huge
 from tests.harness.processes import TIERSWAP, run, wait_until
 
 MIB = 1 << 20
@@ -110,6 +111,19 @@ class PagedRamTest(GuestTest):
         done = run(*self.launcher, *command, check=False, input="")
         self.assertEqual(done.returncode, 1, done.stderr)
         return done.stderr
+
+    @unittest.skipUnless(can_have_huge_pages(), "huge pages need root and Linux 6.6")
+    def test_a_guest_gets_huge_pages_and_gives_them_up(self) -> None:
+        self.say("a guest whose 256 MiB of RAM may all be resident")
+        self.boot(256, [], self.launcher)
+        self.cluster.command("vm", "set", "vm0", "--resident", "256MiB")
+        self.fill(180)
+        wait_until(lambda: mapped_huge(self.guest.pid()) >= 128 * MIB, "huge pages")
+        self.say("over half of it is in huge pages; `vm set --resident 96MiB`")
+        self.check_round(lambda: (self.cluster.command("vm", "set", "vm0", "--resident", "96MiB", "--no-wait"), self.crash_host()))
+        resident = ResidentWatch(self.guest.pid())
+        wait_until(lambda: resident.now() <= 96 * MIB, "the guest to shrink")
+        self.check_round()
 
     def test_a_guests_ram_is_paged_through_faults(self):
         self.say("a guest with 256 MiB of RAM and no swap, held to 160 MiB by `tierswap run`")

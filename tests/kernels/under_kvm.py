@@ -4,7 +4,8 @@ import unittest
 
 from tests.harness.cluster import Cluster
 from tests.harness.linux_guest import KVM, LinuxGuest
-from tests.harness.processes import TIERSWAP
+from tests.harness.memory_guest import can_have_huge_pages, mapped_huge
+from tests.harness.processes import TIERSWAP, wait_until
 
 RAM_MIB = 160
 
@@ -27,6 +28,24 @@ class UnderKvm(unittest.TestCase):
     def test_only_an_unpaged_guest_is_offered_nesting(self):
         self.assertTrue(self.can_nest([]))
         self.assertFalse(self.can_nest(self.paged))
+
+    def test_huge_pages_come_and_go_or_vm_show_says_why_not(self) -> None:
+        with self.guest(self.paged) as guest:
+            guest.expect("is up")
+            self.cluster.command("vm", "set", "vm0", f"--resident={RAM_MIB}MiB")
+            guest.type("churn 80")
+            guest.expect("all right")
+            if not can_have_huge_pages():
+                self.assertIn("huge pages none: they are safe only on Linux 6.6", self.cluster.command("vm", "show", "vm0").stdout)
+                self.assertEqual(mapped_huge(guest.pid()), 0)
+                return
+            wait_until(lambda: mapped_huge(guest.pid()) >= 64 << 20, "huge pages")
+            guest.type("round")
+            guest.expect("under way")
+            self.cluster.command("vm", "set", "vm0", "--resident=60MiB", "--no-wait")
+            self.cluster.crash("host/0")
+            guest.expect("all right")
+            wait_until(lambda: 0 < self.cluster.vm("vm0")["resident_bytes"] <= 60 << 20, "the guest to shrink")
 
     def test_every_word_is_right_while_the_daemon_is_killed(self):
         with self.guest(self.paged) as guest:

@@ -227,7 +227,8 @@ void* suggest_address(size_t bytes, int protection) {
   if (min_bytes == nullptr || bytes < std::strtoull(min_bytes, nullptr, 10)) return nullptr;
   uint64_t random = 0;
   std::ignore = ::getrandom(&random, sizeof random, GRND_NONBLOCK);
-  const uint64_t address = kFirstUnusedAddress + random % kUnusedAddresses / kPageSize * kPageSize;
+  const uint64_t address =
+      kFirstUnusedAddress + random % kUnusedAddresses / kHugePageSize * kHugePageSize;
   return reinterpret_cast<void*>(address);  // NOLINT(*-int-to-ptr)
 }
 

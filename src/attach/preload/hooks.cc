@@ -48,8 +48,8 @@ int advise(void* address, size_t bytes, int advice) {
     case MADV_FREE:
     case MADV_REMOVE:
       return free_ram(address, bytes) ? 0 : failure(EINVAL);
-    case MADV_HUGEPAGE:  // Each of these would let holes be filled behind the pager's back.
-    case MADV_DOFORK:
+    case MADV_HUGEPAGE:  // The pager chooses the ranges.
+    case MADV_DOFORK:    // These two would let holes be filled behind the pager's back.
     case MADV_DODUMP:
       return 0;
     default:

@@ -133,6 +133,11 @@ Result<> describe(Admin& admin, const PlacedVm& vm, bool as_json) {
   const pb::GuestMemoryStatus& memory = status.memory();
   fmt::print("resident   {} now, with a working set of {}\n", format_size(memory.held_bytes()),
              format_size(memory.working_set_bytes()));
+  if (memory.why_no_huge_pages().empty()) {
+    fmt::print("huge pages {}\n", format_size(memory.huge_bytes()));
+  } else {
+    fmt::print("huge pages none: {}\n", memory.why_no_huge_pages());
+  }
   fmt::print("entitled   to {}; {} at least, {} at most, weight {:g}\n",
              format_size(status.resident_limit_bytes()), format_size(memory.minimum_bytes()),
              format_size(memory.maximum_bytes()), memory.weight());

@@ -16,10 +16,16 @@ Task<> AccessTracker::scan_loop() {
     while (!is_due()) co_await due_.wait();
     const PageRange pages = frames_.resident_set().next_scan();
     std::vector<bool> mapped;
+    const bool is_huge = frames_.huge_ranges().is_huge(pages.first);
     const Time began = loop_.now();
     co_await workers_.offload([&] { mapped = memory_.mapped(pages); });
     prefetch_price_.note_work(pages.count, loop_.now() - began);
     const auto mapped_pages = static_cast<uint32_t>(std::ranges::count(mapped, true));
+    if (is_huge) {
+      const PageRange range = frames_.huge_ranges().range_around(pages.first);
+      co_await workers_.offload([&] { memory_.split(range); });
+    }
+    frames_.huge_ranges().on_split(pages.first);
     if (mapped_pages > 0) memory_.unmap(pages);
     frames_.refaults().on_scan(mapped_pages);
     frames_.resident_set().on_scanned(pages, mapped);

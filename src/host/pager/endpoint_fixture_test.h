@@ -19,6 +19,8 @@ class EndpointFixture : public testing::Test {
   static constexpr uint32_t kPages = 256;
   static constexpr uint32_t kLimit = 64;
 
+  explicit EndpointFixture(uint32_t vm_pages = kPages) : space_(loop_, vm_pages) {}
+
   void SetUp() override {
     if (const Result<> allowed = PagedMemory::probe(); !allowed) {
       GTEST_SKIP() << allowed.error().message;
@@ -66,10 +68,11 @@ class EndpointFixture : public testing::Test {
     in_daemon([&] { endpoint_.reset(); });
   }
 
-  Result<std::unique_ptr<PagedMemory>> try_attach(uint32_t pages = kPages) {
+  Result<std::unique_ptr<PagedMemory>> try_attach(uint32_t pages = kPages,
+                                                  uint32_t limit = kLimit) {
     return PagedMemory::attach({.socket = socket_,
                                 .bytes = pages * kPageSize,
-                                .resident_bytes = kLimit * kPageSize,
+                                .resident_bytes = limit * kPageSize,
                                 .on_stop = [&](const Error& why) { stopped_.set_value(why); }});
   }
   void attach() { guest_ = try_attach().value(); }
@@ -100,7 +103,7 @@ class EndpointFixture : public testing::Test {
 
   const std::string socket_ = testing::TempDir() + "tierswap-" + std::to_string(::getpid());
   LinuxLoop loop_;
-  FakeSpace space_{loop_, kPages};
+  FakeSpace space_;
   VmMode mode_{space_};
   std::unique_ptr<MemoryEndpoint> endpoint_;
   std::promise<Error> stopped_;

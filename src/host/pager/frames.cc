@@ -77,6 +77,7 @@ void Frames::adopt(PageRange pages) {
   for (PageNo page = pages.first; page < pages.end(); ++page) {
     memory_.set_saved(page, false);
     states_[page].store(PageState::resident, std::memory_order_relaxed);
+    huge_ranges_.on_resident(page);
   }
 }
 
@@ -108,6 +109,7 @@ void Frames::arrive(PageNo page, Need need, const Origin& origin, Duration took)
   ensure(state(page) == PageState::arriving || state(page) == PageState::fetching,
          "only a page that was being loaded arrives");
   if (state(page) == PageState::arriving) --arriving_;
+  ++arrivals_;
   origins_.set(page, origin);
   refaults_.on_arrival(page, need,
                        need == Need::prefetch
@@ -120,10 +122,12 @@ void Frames::arrive(PageNo page, Need need, const Origin& origin, Duration took)
 void Frames::make_resident(PageNo page, Need need) {
   state(page) == PageState::outgoing ? resident_->restore(page) : resident_->insert(page, need);
   states_[page].store(PageState::resident, std::memory_order_release);
+  huge_ranges_.on_resident(page);
   if (has_origin(page)) cache_.note_resident(page, need);
 }
 
 std::vector<PageNo> Frames::choose_victims(uint32_t count) {
+  const auto is_busy = [this](PageNo page) { return is_claimed(page) || is_collapsing(page); };
   std::vector<PageNo> victims;
   std::vector<PageNo> skipped;
   while (victims.size() < count && skipped.size() < tuning::kMaxSkippedVictims) {
@@ -131,12 +135,12 @@ std::vector<PageNo> Frames::choose_victims(uint32_t count) {
     if (!page) break;
     const bool unreachable = backpressure_.is_unreachable(*page);
     if (unreachable) rare_path<"pager: victim is unreachable">();
-    (unreachable || is_claimed(*page) ? skipped : victims).push_back(*page);
+    (unreachable || is_busy(*page) ? skipped : victims).push_back(*page);
   }
   // As a last resort, take pages whose copies are unreachable: an unchanged one needs no write.
   const bool last_resort = victims.empty() && skipped.size() < tuning::kMaxSkippedVictims;
   for (const PageNo page : skipped) {
-    if (last_resort && victims.size() < count && has_origin(page) && !is_claimed(page)) {
+    if (last_resort && victims.size() < count && has_origin(page) && !is_busy(page)) {
       victims.push_back(page);
     } else {
       resident_->restore(page);
@@ -150,6 +154,7 @@ std::vector<PageNo> Frames::choose_victims(uint32_t count) {
 void Frames::begin_outgoing(PageNo page) {
   ensure(state(page) == PageState::resident, "only a resident page is a victim");
   states_[page] = PageState::outgoing;
+  huge_ranges_.on_not_resident(page);
   claimed_[page] = true;
   if (has_origin(page)) cache_.note_evicting(page);
 }
@@ -158,13 +163,19 @@ void Frames::spare(PageNo page) { make_resident(page, Need::read); }
 
 void Frames::keep(PageNo page) {
   forget_origin(page);
+  huge_ranges_.on_split(page);
   make_resident(page, Need::write);
 }
 
 // If the daemon dies before the page is discarded, the next pager finds it present, clears its bit,
 // and saves it anew. So it does not matter how much of this was done.
 void Frames::begin_leaving(PageNo page, Version saved) {
-  if (state(page) == PageState::resident) resident_->erase(page);
+  ensure(!is_collapsing(page), "a collapse meets no hole");
+  if (state(page) == PageState::resident) {
+    resident_->erase(page);
+    huge_ranges_.on_not_resident(page);
+  }
+  huge_ranges_.on_split(page);
   forget_origin(page);
   states_[page] = PageState::leaving;
   ++leaving_;
@@ -181,6 +192,27 @@ void Frames::vacate(PageNo page) {
   states_[page] = PageState::absent;
   if (++vacant_ < 0) shrink_credits_ = std::min(shrink_credits_ + 1, tuning::kMaxShrinkCredits);
   if (to_wake_.erase(page) > 0) memory_.wake({page, 1});
+}
+
+void Frames::stay(PageNo page) {
+  ensure(state(page) == PageState::leaving, "only a leaving page stays");
+  rare_path<"pager: a page stays in a huge page">();
+  --leaving_;
+  to_wake_.erase(page);
+  refaults_.on_free(page);
+  memory_.set_saved(page, false);
+  make_resident(page, Need::write);
+  memory_.unprotect({page, 1});
+}
+
+bool Frames::try_begin_collapse(PageRange range) {
+  if (!huge_ranges_.is_whole(range)) return false;
+  // A victim that has been kept may still be about to be protected by a worker.
+  for (PageNo page = range.first; page < range.end(); ++page) {
+    if (is_claimed(page)) return false;
+  }
+  collapsing_ = range;
+  return true;
 }
 
 void Frames::forget_origin(PageNo page) {

@@ -6,7 +6,8 @@
 //   resident -> outgoing (protected, being saved) -> leaving (being discarded) -> absent
 //
 // An arriving page that cannot be read directly turns fetching. An outgoing page turns resident
-// again if the guest stores to it or it cannot be saved. A free makes a page leave at once.
+// again if the guest stores to it or it cannot be saved. A free makes a page leave at once. A
+// leaving page turns resident again if it is in a huge page that cannot be split.
 //
 // Any thread may take an absent page, and so becomes the only one that may install it. Every other
 // change is the loop's. So a page stays arriving, although it may be installed and in use, until
@@ -15,7 +16,7 @@
 // Invariants: a page holds a frame unless it is absent or fetching. A resident or outgoing page has
 // its saved bit clear. A page's version is noted before that bit is set, and both before the page
 // is discarded. The swap cache counts a page as resident exactly while it is resident here and has
-// an origin.
+// an origin. The pages of a range that is being collapsed stay resident.
 #pragma once
 
 #include <atomic>
@@ -25,6 +26,7 @@
 #include <vector>
 
 #include "base/zeroed_array.h"
+#include "host/pager/huge_ranges.h"
 #include "host/pager/origins.h"
 #include "host/placement/refault_meter.h"
 #include "host/swap/backend.h"
@@ -59,6 +61,8 @@ class Frames {
 
   ResidentSet& resident_set() { return *resident_; }
   RefaultMeter& refaults() { return refaults_; }
+  HugeRanges& huge_ranges() { return huge_ranges_; }
+  uint64_t arrivals() const { return arrivals_; }
   uint32_t limit() const { return limit_; }
   uint32_t held() const { return limit_ - vacant_; }
   // The limit, or for a guest above it, what it holds and what it has earned back by shrinking.
@@ -89,6 +93,12 @@ class Frames {
   // Wakes a leaving page once it has left, so that the guest faults on the hole.
   void wake_when_left(PageNo page) { to_wake_.insert(page); }
   void vacate(PageNo page);
+  void stay(PageNo page);  // For a leaving page that could not be discarded.
+
+  // One range at a time, if all of it is resident. None of it may begin leaving until the end.
+  bool try_begin_collapse(PageRange range);
+  void end_collapse() { collapsing_ = {}; }
+  bool is_collapsing(PageNo page) const { return collapsing_.contains(page); }
 
   Origin origin(PageNo page) const { return origins_.get(page); }
   bool has_origin(PageNo page) const { return origins_.contains(page); }
@@ -118,6 +128,9 @@ class Frames {
   std::vector<bool> claimed_;
   std::unique_ptr<ResidentSet> resident_;
   RefaultMeter refaults_{pages_};
+  HugeRanges huge_ranges_{pages_, memory_.pages_per_huge_page().value_or(0)};
+  PageRange collapsing_;
+  uint64_t arrivals_ = 0;
   std::set<PageNo> to_wake_;
   uint32_t leaving_ = 0;
   int64_t shrink_credits_ = 0;  // Frames lost while above the limit, less two for each one gained.

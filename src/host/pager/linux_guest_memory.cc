@@ -19,11 +19,25 @@ namespace {
 off_t offset_of(PageNo page) { return static_cast<off_t>(page * kPageSize); }
 uint64_t bit_of(PageNo page) { return uint64_t{1} << page % 64; }
 
-Fd open_process_of(const Fd& socket) {
+// The pages that would share a huge page with this one. They may reach beyond the memory.
+PageRange range_around(PageNo page) { return {page - page % kPagesPerHugePage, kPagesPerHugePage}; }
+
+// Calls `visit` for the part of the pages that lies in each such range.
+void for_each_part(PageRange pages, auto visit) {
+  for (PageNo first = pages.first; first < pages.end(); first = range_around(first).end())
+    visit(PageRange{first, std::min(range_around(first).end(), pages.end()) - first});
+}
+
+pid_t process_of(const Fd& socket) {
   ucred peer{};
   socklen_t length = sizeof peer;
   ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &length);
-  return Fd(::open(fmt::format("/proc/{}", peer.pid).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  return peer.pid;
+}
+
+Fd open_process_of(const Fd& socket) {
+  return Fd(::open(fmt::format("/proc/{}", process_of(socket)).c_str(),
+                   O_PATH | O_DIRECTORY | O_CLOEXEC));
 }
 
 // The kernel visits every page, which takes a quarter of a second for 10 GiB.
@@ -93,6 +107,7 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
     if (const Result<> mapped = memory->map_versions(fds[attach::kVersions]); !mapped)
       return fail(mapped);
   }
+  if (const Result<> whole = memory->huge_pages_.finish_collapse(); !whole) return fail(whole);
   const PagerState& noted = memory->state();
   ResidentLimits limits{noted.entitlement, noted.minimum, noted.maximum, noted.weight};
   memory->has_attached_before_ = limits.entitlement != 0;
@@ -150,7 +165,9 @@ LinuxGuestMemory::LinuxGuestMemory(Link link, std::string name, Fd memory, Userf
       faults_(std::move(faults)),
       state_(std::move(state)),
       process_(open_process_of(link.socket)),
-      pagemap_(::openat(process_.get(), "pagemap", O_RDONLY | O_CLOEXEC)) {
+      pagemap_(::openat(process_.get(), "pagemap", O_RDONLY | O_CLOEXEC)),
+      huge_pages_(memory_, faults_, this->state().collapse, process_of(link.socket)),
+      seems_small_(divide_up(pages(), kPagesPerHugePage)) {
   if (pagemap_) return;
   spdlog::warn(
       "the page table of VM {} cannot be read, so its pages are evicted without regard to their "
@@ -240,15 +257,26 @@ std::optional<std::vector<PageRange>> LinuxGuestMemory::present_by_flags() const
   return runs;
 }
 
-bool LinuxGuestMemory::is_present(PageNo page) const {
-  return ::lseek(memory_.get(), offset_of(page), SEEK_DATA) == offset_of(page);
-}
+bool LinuxGuestMemory::is_present(PageNo page) const { return has_page(memory_, page); }
 
 Result<> LinuxGuestMemory::install(PageNo first, ByteView contents) {
   const PageRange pages{first, static_cast<uint32_t>(contents.size() / kPageSize)};
   set_may_be_present(pages, true);
+  // A punch that is under way may rely on the last hole of a range.
+  for_each_part(pages, [this](PageRange part) {
+    if (may_be_whole(range_around(part.first))) const std::scoped_lock wait(punching_);
+  });
   const CoreHandoff::Binding binding(pages);
   return faults_.copy(first, contents);
+}
+
+// A page that could not be discarded is not worth saving.
+bool LinuxGuestMemory::protect(PageRange pages) {
+  bool are_small = true;
+  for_each_part(pages, [&](PageRange part) {
+    are_small &= seems_small_[part.first / kPagesPerHugePage] || split(range_around(part.first));
+  });
+  return are_small && faults_.set_protected(pages, true);
 }
 
 // If that fails, a store faults again, and so has it tried again.
@@ -270,10 +298,70 @@ Bytes LinuxGuestMemory::read(PageRange pages) const {
   return bytes;
 }
 
-void LinuxGuestMemory::discard(PageRange pages) {
+// If a punch cannot split a huge page, it zeroes that part and reports success. The guest would
+// then read zeros without a fault.
+std::vector<PageNo> LinuxGuestMemory::discard(PageRange pages) {
+  std::vector<PageNo> staying;
+  for_each_part(pages, [&](PageRange part) {
+    const std::scoped_lock lock(punching_);
+    if (part.count == kPagesPerHugePage || split_while_locked(range_around(part.first)))
+      return punch(part);
+    for (PageNo page = part.first; page < part.end(); ++page) {
+      if (!is_saved(page)) zero(page);
+      staying.push_back(page);
+    }
+  });
+  return staying;
+}
+
+void LinuxGuestMemory::punch(PageRange pages) {
   ::fallocate(memory_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_of(pages.first),
               offset_of(pages.count));
+  if (may_be_whole(range_around(pages.first)) && is_present(pages.first)) {
+    tell_guest_to_stop(
+        {Code::corrupt, fmt::format("the kernel did not discard page {}", pages.first)});
+  }
   set_may_be_present(pages, false);
+}
+
+void LinuxGuestMemory::zero(PageNo page) {
+  static constexpr std::array<char, kPageSize> kZeros{};
+  if (::pwrite(memory_.get(), kZeros.data(), kPageSize, offset_of(page)) != std::ssize(kZeros))
+    tell_guest_to_stop(fail_errno(fmt::format("cannot clear page {}", page)).error());
+}
+
+Result<uint32_t> LinuxGuestMemory::pages_per_huge_page() const {
+  if (!huge_pages_.support()) return fail(huge_pages_.support());
+  return kPagesPerHugePage;
+}
+
+Result<> LinuxGuestMemory::collapse(PageRange range) {
+  const Result<> collapsed = huge_pages_.collapse(range);
+  seems_small_[range.first / kPagesPerHugePage] = false;
+  // No page of that range can be protected now, and after the hang-up no free is answered.
+  if (const Result<> whole = huge_pages_.finish_collapse(); !whole)
+    ::shutdown(link_.socket.get(), SHUT_RDWR);
+  return collapsed;
+}
+
+bool LinuxGuestMemory::split(PageRange range) {
+  const std::scoped_lock lock(punching_);
+  return split_while_locked(range);
+}
+
+// khugepaged may collapse any range that has no hole, even just after it was found to be small.
+bool LinuxGuestMemory::split_while_locked(PageRange range) {
+  const bool is_small = !may_be_whole(range) || huge_pages_.split(range);
+  seems_small_[range.first / kPagesPerHugePage] = is_small;
+  return is_small;
+}
+
+bool LinuxGuestMemory::may_be_whole(PageRange range) const {
+  if (range.end() > pages()) return false;
+  for (PageNo page = range.first; page < range.end(); page += 64) {
+    if (word(&Flags::may_be_present, page) != UINT64_MAX) return false;
+  }
+  return true;
 }
 
 std::atomic_ref<uint64_t> LinuxGuestMemory::word(uint64_t Flags::* flag, PageNo page) const {

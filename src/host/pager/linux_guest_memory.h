@@ -1,6 +1,6 @@
 // A guest's RAM as a memfd under userfaultfd. The VM's endpoint owns it; see GuestMemory for which
-// threads may call it. The daemon never maps the memfd, since touching a hole that way would fill
-// it.
+// threads may call it. The daemon reads the memfd without mapping it, since touching a hole that
+// way would fill it.
 //
 // State that must outlive the daemon is in two more memfds, which the guest keeps open. The guest
 // could overwrite them, so they are treated as untrusted input; the guest would harm only itself.
@@ -8,12 +8,15 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 
 #include "attach/memfd.h"
 #include "attach/protocol.h"
 #include "attach/userfaultfd.h"
+#include "base/zeroed_array.h"
 #include "format/common.pb.h"
 #include "host/pager/fault_thread.h"
+#include "host/pager/linux_huge_pages.h"
 #include "host/pager/pager.h"
 #include "io/guest_memory.h"
 #include "io/linux/watch.h"
@@ -45,11 +48,14 @@ class LinuxGuestMemory final : public GuestMemory {
   std::vector<PageRange> present() const override;
   bool is_present(PageNo page) const override;
   Result<> install(PageNo first, ByteView contents) override;
-  bool protect(PageRange pages) override { return faults_.set_protected(pages, true); }
+  bool protect(PageRange pages) override;
   void unprotect(PageRange pages) override;
   void wake(PageRange pages) override { faults_.wake(pages); }
   Bytes read(PageRange pages) const override;
-  void discard(PageRange pages) override;
+  std::vector<PageNo> discard(PageRange pages) override;
+  Result<uint32_t> pages_per_huge_page() const override;
+  Result<> collapse(PageRange range) override;
+  bool split(PageRange range) override;
   bool is_saved(PageNo page) const override;
   void set_saved(PageNo page, bool saved) override;
   Version noted_version(PageNo page) const override { return version(page).load(); }
@@ -86,6 +92,7 @@ class LinuxGuestMemory final : public GuestMemory {
     GuestClaim claim;
     uint64_t has_all_versions;
     uint64_t table_id;  // Random. A file of versions that ends with it is this guest's.
+    LinuxHugePages::Note collapse;
   };
 
   // Of 64 pages. A fault uses both words, so they share a cache line.
@@ -103,6 +110,10 @@ class LinuxGuestMemory final : public GuestMemory {
   }
   Result<> map_versions(const Fd& file);
   void set_may_be_present(PageRange pages, bool value) const;
+  bool may_be_whole(PageRange range) const;
+  bool split_while_locked(PageRange range);
+  void punch(PageRange pages);
+  void zero(PageNo page);
   std::optional<std::vector<PageRange>> present_by_flags() const;
   void log_wait(const std::string& reason) const;
   // Hangs up, so that the guest attaches again. stop() does only this for `no_space`.
@@ -117,6 +128,11 @@ class LinuxGuestMemory final : public GuestMemory {
   Mapping versions_;  // Only saved pages are looked up, so a memfd stays sparse.
   Fd process_;        // The guest's folder in /proc.
   Fd pagemap_;
+  LinuxHugePages huge_pages_;
+  // Held from finding that a range is in small pages until a hole in it keeps it so.
+  std::mutex punching_;
+  // For each range: it was small when last checked, and this pager has not collapsed it since.
+  ZeroedArray<std::atomic<bool>> seems_small_;
   ResidentLimits limits_;  // A copy that the guest cannot change once it is admitted.
   bool has_attached_before_ = false;
   mutable std::atomic<bool> has_unreadable_page_ = false;

@@ -186,7 +186,8 @@ class Endpoint final : public MemoryEndpoint {
     mode_.take_as_memory();
     releasing_.reset();
     std::ignore = ::ftruncate(lock_.get(), 1);
-    attach::send_notice(socket, attach::Notice{});
+    const PageRange may_be_huge{0, (*memory)->pages_per_huge_page() ? (*memory)->pages() : 0};
+    attach::send_notice(socket, attach::Notice{attach::Notice::Kind::admitted, may_be_huge});
     {
       Guest guest{socket, **memory, {loop_, backend_, **memory, (*memory)->limits()}};
       guest_ = &guest;

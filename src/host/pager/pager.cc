@@ -8,6 +8,7 @@
 #include "base/rare_path.h"
 #include "base/size.h"
 #include "host/pager/access_tracker.h"
+#include "host/pager/collapser.h"
 #include "host/pager/direct_loader.h"
 #include "host/pager/evictor.h"
 #include "host/pager/fetcher.h"
@@ -47,6 +48,7 @@ class Pager::Parts {
     pb::GuestMemoryStatus status =
         limit_keeper_ ? limit_keeper_->status() : pb::GuestMemoryStatus();
     if (const auto page = fetcher_.unreadable_page()) status.set_unreadable_page(*page);
+    collapser_.describe(status);
     return status;
   }
 
@@ -104,6 +106,7 @@ class Pager::Parts {
     // change.
     co_await loop_.yield();
     evictor_.start();
+    collapser_.start();
     co_await note_missing_versions(loop_, memory_, backend_.cache);
   }
 
@@ -126,6 +129,7 @@ class Pager::Parts {
       inbox_.deliver();
       std::vector<PageNo> held;
       std::erase_if(remaining, [&](PageNo page) {
+        if (frames_.is_collapsing(page)) return false;
         memory_.set_saved(page, false);
         frames_.refaults().on_free(page);
         const PageState state = frames_.state(page);
@@ -248,6 +252,7 @@ class Pager::Parts {
   Fetcher fetcher_{loop_,          memory_, backend_,
                    fingerprinter_, frames_, [this](PageNo page) { on_fetched(page); }};
   AccessTracker tracker_{loop_, workers_, memory_, frames_, prefetch_price_};
+  Collapser collapser_{loop_, workers_, memory_, frames_, backend_.backpressure};
   StaleCopyCollector collector_{loop_, memory_, backend_.space, backend_.backpressure, frames_};
   Evictor evictor_{loop_,          workers_, memory_,    backend_,
                    fingerprinter_, frames_,  collector_, [this] { on_frames_changed(); }};

@@ -140,6 +140,25 @@ constexpr uint32_t kMaxEvictionBatchPages = 64;
 // Timeouts scale with the average swap-out, so an outage counts as no more than this.
 constexpr Duration kMaxSwapOutSample = 1s;
 
+// Huge pages.
+
+// Whole ranges are looked at after 1, 2, 4... ticks, and then about once a minute.
+constexpr Duration kCollapseTickInterval = 250ms;
+constexpr uint16_t kMaxCollapseWaitTicks = 256;
+// A range is collapsed if at most one of this many pages is unused. Those can then not be evicted.
+constexpr uint32_t kPagesPerUnusedToCollapse = 32;
+// No range is collapsed while as many pages as the guest may hold would come in within this time.
+// The highest rate of arrivals is forgotten with the second as its time constant.
+constexpr Duration kMinTurnoverTimeToCollapse = 20s;
+constexpr Duration kArrivalBurstDecayTime = 1s;
+// A guest that touches a range waits for its collapse, so it is left alone this many times as long.
+constexpr int kRestPerCollapseTime = 3;
+constexpr Duration kCollapseTurnPollInterval = 20ms;
+// The pause doubles with each failure in a row, as when the host has no free huge page.
+constexpr Duration kMaxPauseAfterFailedCollapse = 60s;
+// A split fails if a thread of the guest faults on that huge page in the same microsecond.
+constexpr int kMaxSplitTries = 3;
+
 // Sharing memory.
 
 // The stall that a miss is taken to cause: the time that the daemon saw, up to a bound that keeps

@@ -3,6 +3,7 @@
 import time
 
 from tests.campaign.faults.common import ANY_NODE, duration, fault, stop
+from tests.campaign.tools import until
 
 
 @fault(10, ANY_NODE)
@@ -82,3 +83,18 @@ def limits(c, rng):
               ("host", "set", c.cluster.nodes[vm.host].number, "--memory-cap", rng.choice([0, size(0.3, 0.8)]))]
     c.cluster.command(*rng.choice(orders), "--no-wait")
     return True
+
+
+@fault(4)
+def huge_pages(c, rng) -> bool:
+    """Lets a memory guest hold all of its memory until it has huge pages, and takes most of it away again."""
+    vms = [vm for vm in c.history.vms.values() if vm.role == "memory"]
+    if not vms:
+        return False
+    vm = rng.choice(vms)
+    whole, part = f"{vm.pages * 4}KiB", f"{max(128, int(vm.pages * rng.uniform(0.15, 0.7))) * 4}KiB"
+    c.cluster.command("vm", "set", vm.name, "--resident", whole, "--max", whole, "--no-wait")
+    had_some = until(lambda: (c.cluster.ask("vm", "show", vm.name) or {}).get("huge_bytes"), 10)
+    time.sleep(duration(c, rng))
+    c.cluster.command("vm", "set", vm.name, "--resident", part, "--no-wait")
+    return bool(had_some)

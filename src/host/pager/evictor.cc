@@ -340,8 +340,10 @@ Task<> Evictor::discard(std::vector<PageNo> pages) {
   if (pages.empty()) co_return;
   const std::vector<PageRange> runs = runs_of(pages);
   std::vector<SealedPage> snapshots = std::exchange(to_free_, {});
+  std::vector<PageNo> staying;
   const auto punch = [&] {
-    for (const PageRange run : runs) memory_.discard(run);
+    for (const PageRange run : runs)
+      std::ranges::copy(memory_.discard(run), std::back_inserter(staying));
     snapshots.clear();
   };
   if (runs.size() == 1 && pages.size() <= tuning::kMaxPagesDiscardedOnLoop) {
@@ -349,7 +351,8 @@ Task<> Evictor::discard(std::vector<PageNo> pages) {
   } else {
     co_await workers_.offload(punch);
   }
-  for (const PageNo page : pages) frames_.vacate(page);
+  for (const PageNo page : pages)
+    std::ranges::binary_search(staying, page) ? frames_.stay(page) : frames_.vacate(page);
   last_progress_ = loop_.now();
   on_frames_changed_();
 }

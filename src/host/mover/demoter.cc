@@ -88,7 +88,10 @@ Task<> Demoter::demotion_loop() {
         extents_in_memory_ < tuning::kMaxDemotionBytes / local_.extent_bytes()) {
       const double behind = static_cast<double>(lacking) / static_cast<double>(wanted);
       const double haste =
-          is_hurried ? 1 : ramp(behind, tuning::kBehindToHasten, tuning::kBehindToDemoteAll);
+          is_hurried
+              ? 1
+              : std::max(ramp(behind, tuning::kBehindToHasten, tuning::kBehindToDemoteAll),
+                         ramp(bytes_per_second(), tuning::kRateToHasten, tuning::kRateToDemoteAll));
       Choice choice = co_await choose(std::lerp(tuning::kColdPageShare, 1, haste));
       if (!choice.extents.empty()) {
         scope_.spawn(demote(std::move(choice)));
@@ -98,6 +101,10 @@ Task<> Demoter::demotion_loop() {
     }
     co_await local_.filled().wait(is_due ? loop_.now() + tuning::kDemoterRetryDelay : kNever);
   }
+}
+
+double Demoter::bytes_per_second() const {
+  return static_cast<double>(chosen_bytes_.get(loop_.now())) / seconds(tuning::kDemotionRateTime);
 }
 
 // Smaller segments would lose much to rounding, and have to be merged once the pool is short.
@@ -115,6 +122,7 @@ Task<Demoter::Choice> Demoter::choose(double cold_share) {
   YieldBudget yield_budget(loop_);
   const std::vector<LocalLog::Extent>& closed = local_.closed();
   for (size_t i = 0; i < std::min(tuning::kDemoterCandidates, closed.size()); ++i) {
+    if (candidates.size() == tuning::kHastyDemoterCandidates && is_in_storm()) break;
     const LocalLog::Extent& extent =
         closed[closed.size() <= tuning::kDemoterCandidates ? i : random_() % closed.size()];
     if (excluded_.contains(extent.id) || candidates.contains(extent.id)) continue;
@@ -166,6 +174,7 @@ Demoter::Candidate Demoter::inspect(const LocalLog::Extent& extent) {
 
 Task<> Demoter::demote(Choice choice) {
   leaving_bytes_ += choice.bytes;
+  chosen_bytes_.add(choice.bytes, loop_.now());
   extents_in_memory_ += choice.extents.size();
   excluded_.insert(choice.extents.begin(), choice.extents.end());
   MoveBatch batch;
@@ -209,8 +218,10 @@ Task<uint64_t> Demoter::store_in_pool(std::vector<MovedRecord> records) {
   if (bytes <= written || !pool_room_.takes_uploads() || uploader_.is_blocked()) co_return written;
   const uint64_t block = pool_room_.block_bytes();
   const uint64_t wanted = std::min(bytes, batch_bytes() * 5 / 4);
-  const uint64_t whole_blocks =
-      wanted >= tuning::kMinBlocksToTrim * block ? wanted - wanted % block : wanted;
+  // A record that stays keeps its extent from being freed without a sweep.
+  const bool trims =
+      wanted >= tuning::kMinBlocksToTrim * block && (!is_in_storm() || pool_room_.is_tight());
+  const uint64_t whole_blocks = trims ? wanted - wanted % block : wanted;
   for (; bytes > whole_blocks; records.pop_back())
     bytes -= records.back().bytes.size() + summary_bytes(1);
   std::ignore = co_await uploader_.upload(records, loop_.now(), false, written);

@@ -6,8 +6,10 @@
 // disk, and a host whose pages fit there leaves the pool to the others.
 #pragma once
 
+#include "base/fading_sum.h"
 #include "host/mover/promoter.h"
 #include "host/mover/refiller.h"
+#include "host/mover/tuning.h"
 
 namespace tierswap {
 
@@ -39,6 +41,8 @@ class Demoter {
   struct Candidate;
 
   Task<> demotion_loop();
+  double bytes_per_second() const;
+  bool is_in_storm() const { return bytes_per_second() >= tuning::kRateToDemoteAll; }
   uint64_t batch_bytes() const;
   Task<Choice> choose(double cold_share);
   Candidate inspect(const LocalLog::Extent& extent);
@@ -56,6 +60,7 @@ class Demoter {
   MoverStats& stats_;
   std::minstd_rand random_;
   bool is_hurried_ = false;
+  FadingSum chosen_bytes_{tuning::kDemotionRateTime};
   uint64_t leaving_bytes_ = 0;
   size_t extents_in_memory_ = 0;
   std::set<ExtentId>

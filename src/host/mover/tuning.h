@@ -45,8 +45,14 @@ constexpr double kColdPageShare = 0.25;
 // That share rises to all of them as the missing part of the spare bytes crosses this range.
 constexpr double kBehindToHasten = 0.3;
 constexpr double kBehindToDemoteAll = 0.6;
-// A batch takes its extents from among this many random ones.
+// It also does as the bytes demoted in a second cross this range. Choosing pages, and then reusing
+// the gaps that they leave, would take the time that a storm's swap-outs need.
+constexpr double kRateToHasten = 32 * kMiB;
+constexpr double kRateToDemoteAll = 64 * kMiB;
+constexpr Duration kDemotionRateTime = 250ms;  // Over which that rate is measured.
+// A batch takes its extents from among this many random ones, or the second at that full rate.
 constexpr size_t kDemoterCandidates = 32;
+constexpr size_t kHastyDemoterCandidates = 8;
 // A batch is this part of the NVM, up to the maximum. The pool rounds a segment up to whole blocks,
 // and commits each, so small ones cost more.
 constexpr uint64_t kDemotionBatchDivisor = 128;

@@ -31,6 +31,12 @@ bool is_same_process(const pb::InventoryVersion& one, const pb::InventoryVersion
   return one.run() == other.run() && one.incarnation().number() == other.incarnation().number();
 }
 
+Task<pb::Request> signed_on_worker(Machine machine, pb::Request request) {
+  const auto shared = std::make_shared<pb::Request>(std::move(request));
+  co_await machine.loop.offload([&signer = machine.signer, shared] { sign(signer, *shared); });
+  co_return std::move(*shared);
+}
+
 }  // namespace
 
 PoolLink::PoolLink(Machine machine, const pb::PoolMember& member,
@@ -305,7 +311,11 @@ Task<pb::Reply> PoolLinks::call_pair(Link primary, Link partner, pb::Request req
                                      Duration timeout) {
   request.set_owner(std::to_underlying(owner_));
   request.set_epoch(std::to_underlying(epoch_));
-  sign(signer(), request);
+  if (request.has_put_catalog()) {
+    sign(signer(), request);
+  } else {
+    request = co_await signed_on_worker(machine_, std::move(request));
+  }
   const pb::HostSignature signature = request.signature();
   Scope watch;
   watch.spawn(ping_loop(partner));

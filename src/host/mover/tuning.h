@@ -61,7 +61,7 @@ constexpr uint64_t kMaxDemotionBatchBytes = 2 * kMiB;
 constexpr uint64_t kMinBlocksToTrim = 4;
 // The extents that pages are being demoted from are held in memory. More would overlap more
 // uploads.
-constexpr uint64_t kMaxDemotionBytes = 32 * kMiB;
+constexpr uint64_t kMaxDemotionBytes = 64 * kMiB;
 // Before the next attempt, while the pool takes no uploads.
 constexpr Duration kDemoterRetryDelay = 20ms;
 // A demotion is given up once attempts to store its catalog have failed for this long. That is time

@@ -17,8 +17,12 @@ void Gap::fill(ByteView record) {
   if (const uint32_t in_block = begin % kBlockSize; in_block == 0) {
     first_block = nullptr;
   } else if (in_block <= record.size()) {
-    first_block =
-        block_of(begin) == block_of(end) ? last_block : std::make_shared<Bytes>(kBlockSize, '\0');
+    if (block_of(begin) == block_of(end)) {
+      first_block = last_block;
+    } else {
+      if (first_block.use_count() != 1) first_block = std::make_shared<Bytes>();
+      first_block->assign(kBlockSize, '\0');
+    }
     record.copy(first_block->data(), in_block, record.size() - in_block);
   }
   const uint32_t in_sector = begin % kSectorSize;

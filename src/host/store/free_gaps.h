@@ -30,6 +30,8 @@ struct Gap {
   // The blocks that `begin` and `end` lie within. There is none at a block's boundary.
   std::shared_ptr<Bytes> first_block;
   std::shared_ptr<Bytes> last_block;
+  // The commit that has written all of the first block up to `begin`, if one has.
+  std::optional<uint64_t> first_block_commit;
 };
 
 // Bytes of an extent that must stay as they are.

@@ -55,11 +55,14 @@ bool LocalLog::append(Writer writer, VmState& vm, PageNo page, Version version, 
   OpenExtent& open = open_.at(id);
   note_record(open.extent, {vm.id(), page});
   const auto surround_start = [&] {
-    if (gap->first_block)
+    const bool is_all_in_commit =
+        gap->first_block_commit == journal_.commits_begun() && gap->first_block != gap->last_block;
+    if (gap->first_block && !is_all_in_commit)
       journal_.surround({journal_.offset_of(id) + block_of(gap->begin), gap->first_block});
   };
   surround_start();
   gap->fill(record);
+  if (gap->begin % kBlockSize <= length) gap->first_block_commit = journal_.commits_begun();
   surround_start();  // Now the block in which the record ends.
   if (gap->size() >= mean_length_ / tuning::kMinGapDivisor) {
     gaps_.add(std::move(*gap));

@@ -4,7 +4,7 @@
 //
 // It narrows while swap-outs queue for a core or for room, since more of them would only wait too.
 // As in TCP Vegas, the time that the disk itself takes does not count, so a slow disk keeps a wide
-// window.
+// window. It also narrows ahead of time as local NVM fills up, since the pool may be far slower.
 //
 // A guest may have as many in flight as the window has room left for, which is the dynamic
 // threshold of a switch's shared buffer. So busy guests end up with equal shares, and one more
@@ -20,9 +20,10 @@ namespace tierswap {
 
 class EvictionWindow {
  public:
-  // `commit_time` says how long the disk took over the last commit.
-  explicit EvictionWindow(std::function<Duration()> commit_time)
-      : commit_time_(std::move(commit_time)) {}
+  // `commit_time` says how long the disk took over the last commit, and `room` how many more
+  // pages local NVM can take before any must leave it.
+  EvictionWindow(std::function<Duration()> commit_time, std::function<int64_t()> room)
+      : commit_time_(std::move(commit_time)), room_(std::move(room)) {}
 
   void on_begun(uint32_t pages) { in_flight_ += pages; }
   void on_ended(uint32_t pages) { in_flight_ -= pages; }
@@ -38,11 +39,14 @@ class EvictionWindow {
   // A guest may begin more evictions while it has fewer than this in flight. It is never zero, so
   // no guest depends on the end of another's.
   uint32_t share() const {
-    return static_cast<uint32_t>(std::max(pages_ - in_flight_, tuning::kMinEvictionSharePages));
+    const double pages =
+        std::clamp(static_cast<double>(room_()), tuning::kMinEvictionWindowPages, pages_);
+    return static_cast<uint32_t>(std::max(pages - in_flight_, tuning::kMinEvictionSharePages));
   }
 
  private:
   std::function<Duration()> commit_time_;
+  std::function<int64_t()> room_;
   double pages_ = tuning::kMaxEvictionWindowPages;
   uint32_t in_flight_ = 0;
 };

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <optional>
 
@@ -72,7 +73,7 @@ struct VmState {
   std::unique_ptr<Ranking> ranking;
   bool is_being_removed = false;
   std::optional<uint32_t> holder_user;  // See SwapSpace::holder_user().
-  std::map<PageNo, Departure> departing;
+  boost::unordered_flat_map<PageNo, Departure> departing;
   bool is_becoming_memory = false;  // By a change that may still be pending.
   Guest guest;
   Guest pending_guest;  // Like `guest`, with the pending changes. The open VM sets it up.

@@ -106,7 +106,8 @@ struct Shard::Parts {
                       callbacks.on_memory_budget};
   // Stands for the guests of the last daemon, until their VMs are open.
   std::optional<MemoryBudget::Absentee> earlier_guests{std::in_place, budget};
-  EvictionWindow eviction_window{[this] { return journal.last_commit_time(); }};
+  EvictionWindow eviction_window{[this] { return journal.last_commit_time(); },
+                                 [this] { return local.spare_bytes() / int64_t{kMaxRecordBytes}; }};
   DramTier dram{machine.loop, budget, options.dram_bytes};
   LocalLog local{machine, journal, index, index_writer};
   Reporter reporter{machine, stats, journal, index, dram, local};

@@ -27,6 +27,12 @@ bool is_nearly_full(const Link& link) {
   return link->credit.room_bytes() < link->credit.used_bytes() / 8;
 }
 
+Task<pb::Request> signed_on_worker(Machine machine, pb::Request request) {
+  const auto shared = std::make_shared<pb::Request>(std::move(request));
+  co_await machine.loop.offload([&signer = machine.signer, shared] { sign(signer, *shared); });
+  co_return std::move(*shared);
+}
+
 }  // namespace
 
 PoolLink::PoolLink(Machine machine, const pb::PoolMember& member,
@@ -257,7 +263,11 @@ Task<pb::Reply> PoolLinks::call_pair(Link primary, Link partner, pb::Request req
                                      Duration timeout) {
   request.set_owner(std::to_underlying(owner_));
   request.set_epoch(std::to_underlying(epoch_));
-  sign(signer(), request);
+  if (request.has_put_catalog()) {
+    sign(signer(), request);
+  } else {
+    request = co_await signed_on_worker(machine_, std::move(request));
+  }
   const pb::HostSignature signature = request.signature();
   Scope watch;
   watch.spawn(ping_loop(partner));

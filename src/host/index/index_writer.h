@@ -13,10 +13,10 @@
 
 namespace tierswap {
 
-// Whether a write or a free of the page would make a drop. No recovery gives a removed VM a page,
+// Whether a write or a free of the page would make a drop. Nobody gets a removed or disowned page,
 // and a guest that checks its versions refuses a dead one.
 inline bool would_drop(const VmState& vm, PageNo page, PageLocation from) {
-  return !vm.guest_checks_versions && !vm.is_being_removed &&
+  return !vm.guest_checks_versions && !vm.is_being_removed && !vm.is_disowned &&
          (from.in_pool() || vm.departing.contains(page));
 }
 

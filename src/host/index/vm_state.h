@@ -76,6 +76,7 @@ struct VmState {
   Guest guest;
   Guest pending_guest;  // Like `guest`, with the pending changes. The open VM sets it up.
   std::atomic<uint32_t> guest_mark = 0;  // That one's, for any thread.
+  bool is_disowned = false;              // Its pages have passed to a guest that does not exist.
   bool guest_checks_versions = false;    // See SwapCache::note_guest_checks_versions().
 
   uint64_t local_pages = 0;

@@ -2,13 +2,14 @@
 
 #include "format/manifest.h"
 #include "host/lease/tuning.h"
+#include "host/ledger/timeline.h"
 #include "host/ledger/tuning.h"
 
 namespace tierswap {
 
 Ledger::Ledger(Machine machine, LedgerOwner owner, PoolLinks& links, Index& index,
-               IndexWriter& index_writer, Lease& lease, CommitCounter disk_at_start,
-               uint32_t catalog_part_segments, OnSuperseded on_superseded)
+               IndexWriter& index_writer, Lease& lease, uint32_t catalog_part_segments,
+               OnSuperseded on_superseded)
     : machine_(machine),
       loop_(machine.loop),
       owner_(std::move(owner)),
@@ -16,13 +17,13 @@ Ledger::Ledger(Machine machine, LedgerOwner owner, PoolLinks& links, Index& inde
       index_(index),
       index_writer_(index_writer),
       lease_(lease),
-      disk_at_start_(disk_at_start),
       on_superseded_(std::move(on_superseded)),
       catalogs_(loop_, machine.signer, index, links.epoch(), catalog_part_segments),
       counted_drops_(index.drops().settled()),
       reach_timer_(loop_),
       catalog_timer_(loop_),
       progress_(loop_),
+      counted_(loop_),
       root_wanted_(loop_),
       witnesses_(loop_, links,
                  {.wanted = wanted_,
@@ -94,12 +95,7 @@ bool Ledger::admits(PoolNodeId node, const pb::LedgerCopy& copy) {
 }
 
 bool Ledger::is_from_lost_future(const pb::LedgerHead& head) const {
-  const CommitCounter counter = decode(head.counter());
-  if (counter.incarnation != incarnation_of(epoch())) return false;
-  const Serial number = decode(head.number());
-  return number.epoch == epoch()
-             ? number > decode(head_.number()) || counter > index_writer_.counter()
-             : counter > disk_at_start_;
+  return fork_from(head, index_.start_state(), index_writer_.counter()).has_value();
 }
 
 void Ledger::count_receipts() {
@@ -118,6 +114,8 @@ void Ledger::count_receipts() {
   }
   review_root();
   progress_.notify();
+  const std::pair counted(counted_head_, counted_drops_);
+  if (std::exchange(announced_, counted) != counted) counted_.notify();
 }
 
 // No recovery can go by an earlier catalog than this one.
@@ -125,6 +123,7 @@ void Ledger::settle_drops(uint64_t catalog) {
   if (catalog > final_catalog_) catalog_timer_.note_progress();
   final_catalog_ = std::max(final_catalog_, catalog);
   const uint64_t drops = catalogs_.drops_omitted_by(final_catalog_);
+  if (drops > counted_drops_) counted_.notify();
   counted_drops_ = std::max(counted_drops_, drops);
   if (final_catalog_ > 0) index_writer_.settle_drops(drops, {epoch(), final_catalog_});
 }
@@ -145,8 +144,10 @@ bool Ledger::lacks_third_record() const {
 Task<bool> Ledger::await_reach(Deadline change, Need need) {
   const Quorum quorum = need.drops > 0 ? Quorum::three : Quorum::majority;
   NoProgressTimer& timer = need.drops > 0 ? catalog_timer_ : reach_timer_;
-  const Time since = change.began - tuning::kReachTrustTime;
-  const Time root_since = loop_.now() - tuning::kReachTrustTime;
+  const bool is_busy = recorded_at_ >= loop_.now() - tuning::kReachTrustTime;
+  const Duration trust = is_busy ? tuning::kReachTrustTime : Duration();
+  const Time since = change.began - trust;
+  const Time root_since = loop_.now() - trust;
   const auto has_answered = [&](Quorum some) {
     return witnesses_.responds(some) && witnesses_.marks_of(some).answered_at >= since;
   };
@@ -178,8 +179,9 @@ Task<bool> Ledger::record(Time deadline, uint64_t drop) {
   review_root();
   while (counted_head_ < head || counted_drops_ < drop) {
     if (loop_.now() >= deadline) co_return false;
-    co_await progress_.wait(deadline);
+    co_await counted_.wait(deadline);
   }
+  recorded_at_ = loop_.now();
   co_return true;
 }
 

@@ -22,8 +22,8 @@ class Ledger {
 
   // The start must have committed its epoch, and a recovery must have filled the index.
   Ledger(Machine machine, LedgerOwner owner, PoolLinks& links, Index& index,
-         IndexWriter& index_writer, Lease& lease, CommitCounter disk_at_start,
-         uint32_t catalog_part_segments, OnSuperseded on_superseded);
+         IndexWriter& index_writer, Lease& lease, uint32_t catalog_part_segments,
+         OnSuperseded on_superseded);
 
   // A start calls these in this order. The root waits, since it would name witnesses that have no
   // catalog yet.
@@ -130,7 +130,6 @@ class Ledger {
   Index& index_;
   IndexWriter& index_writer_;
   Lease& lease_;
-  const CommitCounter disk_at_start_;
   const OnSuperseded on_superseded_;
 
   CatalogMaker catalogs_;
@@ -143,6 +142,7 @@ class Ledger {
   uint64_t awaited_drops_ = 0;
   uint64_t awaited_catalog_ = 0;
   Time three_wanted_since_ = Time::min();
+  Time recorded_at_ = Time::min();  // When record() last returned.
 
   // What counts.
   uint64_t counted_head_ = 0;
@@ -166,6 +166,9 @@ class Ledger {
   NoProgressTimer reach_timer_;
   NoProgressTimer catalog_timer_;
   Signal progress_;
+  std::pair<uint64_t, uint64_t>
+      announced_;  // The counted head and drops, when `counted_` last woke.
+  Signal counted_;
   Signal root_wanted_;
   WitnessGroup witnesses_;
   Scope scope_;

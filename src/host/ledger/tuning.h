@@ -21,7 +21,7 @@ constexpr Duration kRecordTimeout = 30s;
 constexpr Duration kRecordLateAfter = 500ms;
 // Between the attempts on a witness or an etcd that fails, and between looks for late ones.
 constexpr Duration kRecordRetryDelay = 100ms;
-// A change is committed without asking first if a quorum answered at most this long before it
+// A change is committed without asking first if another was recorded at most this long before it
 // arrived. A longer time saves round trips, but leaves more writes unanswered when a host is cut
 // off.
 constexpr Duration kReachTrustTime = 20ms;
@@ -39,6 +39,9 @@ constexpr size_t kMaxUrgentCatalogBytes = 16 * kKiB;
 // operator's command allows. It waits less while no majority of the nodes responds.
 constexpr Duration kManifestTimeout = 15s;
 constexpr Duration kManifestUnreachableTimeout = 3s;
+
+// A disk remembers the ends of so many runs of its incarnation.
+constexpr int kRememberedRuns = 16;
 
 // How soon after its first change a recovered host begins to delete segments again.
 constexpr Duration kFirstChangePollInterval = 200ms;

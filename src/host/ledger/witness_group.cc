@@ -68,9 +68,8 @@ bool WitnessGroup::holds_for(Quorum quorum, bool (WitnessLink::*holds)() const) 
 }
 
 bool WitnessGroup::responds(Quorum quorum) const {
-  return reached_by(quorum, [](const WitnessLink& it) {
-    return it.link()->reads.responsive() && !it.link()->is_starting;
-  });
+  return reached_by(
+      quorum, [quorum](const WitnessLink& it) { return it.responds(quorum != Quorum::majority); });
 }
 
 bool WitnessGroup::is_fit(WitnessLink& link) {

@@ -17,6 +17,11 @@ bool WitnessLink::is_named_by(const pb::WitnessSet& set) const {
          });
 }
 
+bool WitnessLink::responds(bool to_catalogs) const {
+  return link_->reads.responsive() && !urgent_.has_failed &&
+         (!to_catalogs || (!bulk_.has_failed && !has_refused_catalog_));
+}
+
 bool WitnessLink::is_prompt(const Lane& lane) const {
   return !lane.has_failed && lane.busy_since > loop_.now() - tuning::kRecordLateAfter;
 }
@@ -28,7 +33,7 @@ bool WitnessLink::takes_catalogs() const {
 }
 
 Duration WitnessLink::failing_for() {
-  if (link_->reads.responsive() && !urgent_.has_failed && !has_refused_catalog_) {
+  if (responds(true)) {
     worked_at_ = loop_.now();
     return {};
   }
@@ -46,11 +51,12 @@ Task<> WitnessLink::urgent_loop() {
     while (!link_->reads.responsive()) co_await wanted_.wait();
     if (!is_open()) {
       urgent_.busy_since = loop_.now();
-      urgent_.has_failed = !co_await open();
+      const bool is_opened = co_await open();
       urgent_.busy_since = kNever;
+      urgent_.has_failed |= !is_opened;
       wanted_.notify();
       source_.on_answer();
-      continue;
+      if (!is_opened) continue;
     }
 
     pb::LedgerRecord record;
@@ -65,7 +71,7 @@ Task<> WitnessLink::urgent_loop() {
       }
       if (catalog_lane_ == &bulk_) wanted_.notify();
     }
-    if (record.has_catalog() || marks_.head < wanted.head ||
+    if (urgent_.has_failed || record.has_catalog() || marks_.head < wanted.head ||
         marks_.answered_at < wanted.answered_at || marks_.asked_at < wanted.asked_at) {
       co_await send(urgent_, std::move(record));
     } else {
@@ -107,7 +113,6 @@ Task<bool> WitnessLink::open() {
   }
   opened_on_ = connection;
   marks_.asked_at = std::max(marks_.asked_at, asked_at);
-  marks_.answered_at = loop_.now();
   co_return true;
 }
 

@@ -42,10 +42,12 @@ class WitnessLink {
   const LedgerMarks& marks() const { return marks_; }
   bool is_named_by(const pb::WitnessSet& set) const;
 
+  // Whether the node answers at all. Slowness does not count.
+  bool responds(bool to_catalogs) const;
   // Whether heads, and for the second catalogs too, are being answered in good time.
   bool takes_heads() const;
   bool takes_catalogs() const;
-  // For how long it has been failing. Slowness alone does not count.
+  // For how long it has been failing.
   Duration failing_for();
 
   void send_what_is_wanted() { wanted_.notify(); }

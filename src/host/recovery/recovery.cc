@@ -249,6 +249,10 @@ Task<> Recovery::adopt_all(Listed segments) {
     if (!segments.empty()) co_await forget_absent(segments);
     if (segments.empty() || take_order_to_discard()) co_return;
 
+    if (!std::ranges::all_of(links_.all(), [](const Link& it) { return it->reads.responsive(); })) {
+      wait_.set("the pool, to list its pages after losing its disk");
+      continue;
+    }
     wait_.set(
         fmt::format("the pool to read {} damaged segments, after losing its disk", segments.size()),
         pb::DISCARD_PAGES,
@@ -265,8 +269,9 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
     return !vm || ref.page < vm->table.pages();
   };
   const auto read = [&](SummaryProof proof, std::function<bool(const Summary&)> is_wanted = {}) {
-    return read_summary(reader_, handle, index_.segments().at(handle), listed.current(), kNever,
-                        std::move(is_wanted), may_exist, proof);
+    return read_summary(reader_, handle, index_.segments().at(handle), listed.current(),
+                        loop_.now() + tuning::kMaxRecoveryCallTimeout, std::move(is_wanted),
+                        may_exist, proof);
   };
   // The listed slots of a segment that was never refilled have had no other pages. Otherwise, if no
   // node has the signed summary, a damaged one will do whose current slots are the listed ones.

@@ -4,7 +4,6 @@
 
 #include "base/rare_path.h"
 #include "format/manifest.h"
-#include "host/lease/lease.h"
 #include "host/recovery/tuning.h"
 #include "registry/era.h"
 
@@ -148,6 +147,8 @@ Task<Result<StartPlan>> Start::run() {
     const Verdict& verdict = plan.verdict;
     if (verdict.action == Action::recover && !std::exchange(has_warned, true))
       spdlog::warn("this disk is old or empty; if it is the wrong one, stop this daemon now");
+    if (verdict.action == Action::recover)
+      missed_change_ = std::max(missed_change_, verdict.last_change);
     if (verdict.obstacle != Obstacle::none) {
       co_await wait_at(verdict, *evidence);
       continue;
@@ -161,7 +162,9 @@ Task<Result<StartPlan>> Start::run() {
                       (overruled_.contains(Obstacle::etcd) || overruled_.contains(Obstacle::pool));
     plan.is_known_to_pool = !survey_.manifests().empty();
     if (verdict.action == Action::resume && !epoch_) {
-      plan.epoch = make_epoch(journal_.counter().incarnation, index_.start_state().boot() + 1);
+      // Another copy of this disk that restarts must not get the same epoch.
+      const uint32_t step = 1 + machine_.loop.random() % tuning::kMaxEpochStep;
+      plan.epoch = make_epoch(journal_.counter().incarnation, index_.start_state().boot() + step);
     } else if (!etcd) {
       continue;
     } else if (!epoch_) {
@@ -178,10 +181,6 @@ Task<Result<StartPlan>> Start::run() {
       // All that it has read is then of one era, in which the pool was fenced.
       const Result<pb::Era> era = co_await Registry(machine_.etcd).era();
       if (!era || era->id() != era_.id()) continue;
-    }
-    if (verdict.outlasts_lease) {
-      wait_.set("the lease of its former machine or boot to run out, which takes 33 s");
-      co_await outlast_lease(machine_.loop);
     }
     wait_.set("its start to go on");
     co_return plan;
@@ -207,18 +206,21 @@ Result<Evidence> Start::gather() {
 
   // An order covers only the restore that its operator knew of.
   if (evidence.etcd && !epoch_) {
-    if (era_.restore() != evidence.etcd->era.restore())
+    if (era_.restore() != evidence.etcd->era.restore()) {
       std::erase_if(overruled_, [](Obstacle it) { return it != Obstacle::etcd; });
+      missed_change_ = {};
+    }
     era_ = evidence.etcd->era;
   }
   evidence.overruled = overruled_;
-  evidence.disk = {.counter = journal_.counter(),
-                   .state = index_.start_state(),
-                   .witness_set = decode(index_.witness_sets().current().number()),
-                   .has_vms = !index_.vms().empty(),
-                   .has_drops = index_.drops().committed() > index_.drops().settled(),
-                   .marker = marker,
-                   .is_own_marker = journal_.has_own_marker()};
+  evidence.disk = {
+      .counter = journal_.counter(),
+      .state = index_.start_state(),
+      .witness_set = decode(index_.witness_sets().current().number()),
+      .has_vms = !index_.vms().empty(),
+      .has_drops = index_.drops().committed() > index_.drops().settled(),
+      .marker = missed_change_ > marker.value_or(CommitCounter{}) ? missed_change_ : marker,
+      .is_own_marker = journal_.has_own_marker()};
   return evidence;
 }
 

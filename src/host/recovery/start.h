@@ -1,6 +1,6 @@
 // The first half of a shard's start, which changes nothing on its disk. It gathers evidence, takes
-// an epoch, fences the pool, and waits for whatever the verdict (verdict.h) needs: a node, an
-// operator, or the end of a lease. It belongs to the shard's loop.
+// an epoch, fences the pool, and waits for whatever the verdict (verdict.h) needs: a node or an
+// operator. It belongs to the shard's loop.
 #pragma once
 
 #include "host/recovery/recovery.h"
@@ -50,6 +50,7 @@ class Start {
   std::optional<Epoch> epoch_;
   uint32_t last_tried_ = 0;  // An incarnation is used once, even if a restore has undone its swap.
   pb::Era era_;
+  CommitCounter missed_change_;  // What has shown the disk to be old may fall silent.
   std::set<Obstacle> overruled_;
   Obstacle offered_ = Obstacle::none;
 };

@@ -22,6 +22,8 @@ constexpr int kRecoveredSegmentsPerCommit = 4096;
 // How long a restart waits for etcd and the pool to object, once the rollback marker has confirmed
 // that the disk is current. It adds to a restart while they are unreachable.
 constexpr Duration kObjectionTime = 300ms;
+// An incarnation then has room for 2 million restarts.
+constexpr uint32_t kMaxEpochStep = 1024;
 // How soon a waiting start notices that this time is up, or an operator's order.
 constexpr Duration kStartPollInterval = 50ms;
 

@@ -1,6 +1,7 @@
 #include "host/recovery/verdict.h"
 
 #include "format/serial.h"
+#include "host/ledger/timeline.h"
 #include "host/ledger/tuning.h"
 #include "registry/era.h"
 
@@ -15,6 +16,8 @@ constexpr CommitCounter kUnknownChange{.incarnation = 1};
 // What the evidence comes to, apart from the disk's own counter.
 struct Findings {
   pb::LedgerHead top;
+  std::optional<Epoch> fork;  // See host/ledger/timeline.h.
+  Epoch last_own_epoch{};     // Of the heads on the disk's side of that.
   Serial catalog;
   Serial floor;
   uint32_t last_incarnation = 0;
@@ -31,7 +34,13 @@ struct Findings {
   size_t majority() const { return witnesses / 2 + 1; }
 };
 
-void add_head(Findings& found, const pb::LedgerHead& head) {
+void add_head(Findings& found, const Evidence::Disk& disk, const pb::LedgerHead& head) {
+  if (const auto fork = fork_from(head, disk.state, disk.counter)) {
+    found.fork = std::min(*fork, found.fork.value_or(*fork));
+  } else if (Epoch{head.number().epoch()} <=
+             make_epoch(disk.counter.incarnation, disk.state.boot())) {
+    found.last_own_epoch = std::max(found.last_own_epoch, Epoch{head.number().epoch()});
+  }
   const auto rank = [](const pb::LedgerHead& it) {
     return std::pair(decode(it.counter()), decode(it.number()));
   };
@@ -65,14 +74,14 @@ Findings sum_up(const Evidence& evidence) {
   Findings found;
   const pb::LedgerRoot& root =
       evidence.etcd ? evidence.etcd->root : pb::LedgerRoot::default_instance();
-  add_head(found, root.head());
+  add_head(found, evidence.disk, root.head());
   Serial last_set = evidence.disk.witness_set;
   for (const auto& [node, answer] : evidence.members) {
     if (!answer) {
       found.silent_members.push_back(node);
       continue;
     }
-    add_head(found, answer->head);
+    add_head(found, evidence.disk, answer->head);
     last_set = std::max(last_set, decode(answer->head.witness_set()));
     found.catalog = std::max(found.catalog, answer->catalog);
     found.last_incarnation = std::max(found.last_incarnation, incarnation_of(answer->fence));
@@ -122,7 +131,10 @@ std::optional<std::vector<PoolNodeId>> awaited_nodes(const Evidence& evidence,
   if (!found.is_known_to_pool && evidence.disk.counter == CommitCounter{}) {
     if (auto unlisted = unlisted_nodes(evidence); !unlisted.empty()) return unlisted;
   }
-  if (answered == members || (is_new_host && !is_restored && 2 * answered > members)) return {};
+  // An etcd without eras would not say if it had been emptied.
+  const bool is_surely_new =
+      is_new_host && !is_restored && evidence.etcd && evidence.etcd->era.id() != 0;
+  if (answered == members || (is_surely_new && 2 * answered > members)) return {};
   return found.silent_members;
 }
 
@@ -144,10 +156,8 @@ bool may_hold_lease(const HostMachine& own, const pb::LedgerHead& head) {
   return differs(head.counter().machine(), own.id) || differs(head.boot(), own.boot);
 }
 
-Verdict::Doubt doubt_about_catalog(const Evidence& evidence, const Findings& found,
-                                   bool is_restored) {
+Verdict::Doubt doubt_about_catalog(const Findings& found, bool is_restored) {
   using enum Verdict::Doubt;
-  if (evidence.disk.state.is_mixed()) return mixed;
   if (found.catalog < found.floor ||
       found.lost + !found.is_root_current >= tuning::kWitnessesPerDrop)
     return lost;
@@ -179,11 +189,13 @@ Verdict judge(const Evidence& evidence) {
   const bool is_behind = disk.counter < reached;
   const bool is_recovered = disk.state.is_stand_in() && disk.counter.is_unchanged();
   const bool is_old =
-      disk.state.recovering() || (is_blank && found.is_known_to_pool) ||
+      disk.state.recovering() || found.fork || (is_blank && found.is_known_to_pool) ||
       (is_behind && (is_recovered || disk.counter.last_change() < reached.last_change()));
   verdict.action = is_old ? Action::recover : is_behind ? Action::catch_up : Action::reboot;
   verdict.last_change = is_old ? reached.last_change() : disk.counter.last_change();
   verdict.is_open_ended = is_old ? is_open_ended : is_recovered && disk.state.is_open_ended();
+
+  verdict.is_mixed = found.fork ? found.last_own_epoch > found.fork : disk.state.is_mixed();
 
   const bool is_new_host = is_blank && !is_old;
   const pb::Era& era = evidence.etcd ? evidence.etcd->era : pb::Era::default_instance();
@@ -194,7 +206,8 @@ Verdict judge(const Evidence& evidence) {
        (!is_blank && !is_old && disk.state.confirmed_after() != era.restore()));
   const auto awaited = awaited_nodes(evidence, found, is_new_host, is_restored);
 
-  const bool marker_vouches = disk.is_own_marker && !is_behind && !is_unfinished(disk.state) &&
+  const bool marker_vouches = disk.is_own_marker && !is_behind && !is_old &&
+                              !is_unfinished(disk.state) &&
                               found.last_incarnation <= disk.counter.incarnation;
   if (marker_vouches) {
     verdict.action = Action::resume;
@@ -226,7 +239,8 @@ Verdict judge(const Evidence& evidence) {
   const bool has_pool = evidence.has_pool || found.is_known_to_pool;
   const bool has_lost_majority = found.lost >= found.majority();
   if (verdict.action != Action::reboot && has_pool) {
-    verdict.doubt = doubt_about_catalog(evidence, found, is_restored);
+    verdict.doubt =
+        verdict.is_mixed ? Verdict::Doubt::mixed : doubt_about_catalog(found, is_restored);
     if (verdict.doubt != Verdict::Doubt::none && !found.silent_members.empty() && !is_trusted) {
       verdict.obstacle = Obstacle::pool;
       verdict.awaited = found.silent_members;
@@ -235,7 +249,7 @@ Verdict judge(const Evidence& evidence) {
   }
   if (is_old) {
     if (is_restored && !has_pool) verdict.doubt = Verdict::Doubt::restore;
-    if (has_lost_majority) {
+    if (has_lost_majority || (found.fork && disk.counter >= reached)) {
       verdict.last_change = kUnknownChange;
       verdict.is_open_ended = false;
     }

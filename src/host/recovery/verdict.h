@@ -31,6 +31,7 @@ struct Evidence {
     Serial witness_set;
     bool has_vms = false;
     bool has_drops = false;
+    // The rollback marker, or a later change that this start has seen.
     std::optional<CommitCounter> marker;
     bool is_own_marker = false;
   };
@@ -69,6 +70,7 @@ struct Verdict {
   Action action = Action::reboot;   // With an obstacle, by the evidence so far.
   Doubt doubt = Doubt::none;        // For the last two actions.
   bool outlasts_lease = false;      // A daemon on another machine may still have one.
+  bool is_mixed = false;            // See StartState.
   uint32_t last_incarnation = 0;    // That anybody knows of.
 
   // What the first head of the new run says.

@@ -6,6 +6,7 @@
 #include "base/rare_path.h"
 #include "format/serial.h"
 #include "host/ledger/reclaimer.h"
+#include "host/ledger/timeline.h"
 #include "host/mover/cleaner.h"
 #include "host/mover/compactor.h"
 #include "host/pool_client/pool_client.h"
@@ -95,7 +96,7 @@ struct Shard::Parts {
 
   Task<> begin_epoch(const StartPlan& plan);
   Task<bool> take_over_pages(StartPlan& plan);
-  Task<> begin_recording(const StartPlan& plan, CommitCounter disk_at_start, bool has_discarded);
+  Task<> begin_recording(const StartPlan& plan, bool has_discarded);
   Task<> publish_start(const StartPlan& plan);
   void serve();
   Task<std::string> record_again(uint64_t restore);
@@ -124,6 +125,7 @@ Task<> Shard::Parts::begin_epoch(const StartPlan& plan) {
     start_state.set_first_epoch(
         std::max(earlier.first_epoch(), std::to_underlying(make_epoch(incarnation, 0))));
     start_state.set_confirmed_after(earlier.confirmed_after());
+    extend_timeline(earlier, journal.counter(), start_state);
     // Release 0.1.0 left its last catalog on any two nodes, where no recovery would look for it.
     if (earlier.first_epoch() == 0) index_writer.settle_drops(0, {plan.epoch, 0});
   } else {
@@ -131,7 +133,7 @@ Task<> Shard::Parts::begin_epoch(const StartPlan& plan) {
     start_state.set_confirmed_after(plan.era.restore());
     start_state.set_is_starting(true);
     start_state.set_recovering(recovers);
-    start_state.set_is_mixed(earlier.is_mixed());
+    start_state.set_is_mixed(verdict.is_mixed);
     start_state.set_is_overtaken(verdict.action == Action::catch_up);
     change.set_forget_pages(recovers);
     if (owner.has_pool) *change.mutable_members() = plan.members;
@@ -142,6 +144,12 @@ Task<> Shard::Parts::begin_epoch(const StartPlan& plan) {
   journal.set_unchanged_since(verdict.last_change);
   journal.set_incarnation(incarnation);
   co_await commit_start_state(std::move(change));
+
+  // After that commit, no head that the former daemon still sends can make this disk look old.
+  if (!verdict.outlasts_lease) co_return;
+  wait.set("the lease of its former machine to run out, which takes 33 s");
+  co_await outlast_lease(machine.loop);
+  wait.set("its start to go on");
 }
 
 // Returns whether an operator has had pages discarded.
@@ -159,11 +167,10 @@ Task<bool> Shard::Parts::take_over_pages(StartPlan& plan) {
   co_return recovery.has_discarded();
 }
 
-Task<> Shard::Parts::begin_recording(const StartPlan& plan, CommitCounter disk_at_start,
-                                     bool has_discarded) {
+Task<> Shard::Parts::begin_recording(const StartPlan& plan, bool has_discarded) {
   ledger.emplace(
-      machine, owner, *links, index, index_writer, lease, disk_at_start,
-      options.catalog_part_segments, [this](bool is_disk_old) {
+      machine, owner, *links, index, index_writer, lease, options.catalog_part_segments,
+      [this](bool is_disk_old) {
         scope.spawn(step_down(is_disk_old, is_disk_old ? kTakenOver : other_process(owner.id)));
       });
   pool.emplace(
@@ -296,7 +303,6 @@ Task<Result<>> Shard::start() {
           .run();
   if (!plan) co_return fail(plan);
   parts_->owner.has_pool |= plan->is_known_to_pool;
-  const CommitCounter disk_at_start = parts_->journal.counter();
   const auto live_again = co_await keep_former_records(parts_->machine, parts_->index,
                                                        parts_->index_writer, parts_->local);
   if (!live_again) co_return fail(live_again);
@@ -309,7 +315,7 @@ Task<Result<>> Shard::start() {
         parts_->scope.spawn(parts_->step_down(is_later_boot(higher, own), kTakenOver));
       });
   const bool has_discarded = co_await parts_->take_over_pages(*plan);
-  co_await parts_->begin_recording(*plan, disk_at_start, has_discarded);
+  co_await parts_->begin_recording(*plan, has_discarded);
   co_await parts_->publish_start(*plan);
   if (parts_->is_stepping_down) co_await Promise().future();  // The process is about to halt.
   parts_->serve();

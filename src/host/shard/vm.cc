@@ -215,6 +215,12 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
   const auto renewed_deadline = [&] {
     return deadline == kNever ? kNever : deadline + (loop_.now() - began);
   };
+  // A refused guest must not wait for a third witness or etcd. A recovery may then find these pages
+  // again, so they first pass to a guest that does not exist. Their own could otherwise return and
+  // change one.
+  if (has_refused_guest_ && spec().is_memory() && writer_.lacks_third_record() &&
+      !std::exchange(state_.is_disowned, true))
+    make_next_guest();
   if (spec().is_memory() && !writer_.can_change_pool_pages(state_))
     co_await free_local_pages(pages, deadline);
   bool submitted_any = false;
@@ -351,6 +357,7 @@ bool Vm::accept_guest(GuestClaim noted) {
     make_next_guest();
   }
   state_.guest_mark = state_.pending_guest.mark();
+  state_.is_disowned = false;
   has_refused_guest_ = false;
   refusal_ended_.notify();
   guest_signature_ = state_.cipher.sign_guest(state_.pending_guest.id);

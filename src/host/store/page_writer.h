@@ -71,6 +71,7 @@ class PageWriter {
   bool can_change_pool_pages(const VmState& vm) const {
     return vm.guest_checks_versions || can_change_pool_pages();
   }
+  bool lacks_third_record() const { return ledger_.lacks_third_record(); }
   // For a memory VM without pages: whether a recovery could still find dead ones, and a wait until
   // it cannot.
   bool has_listed_pages(VmId vm) const { return ledger_.catalogs().listed_pages(vm) > 0; }

@@ -70,11 +70,15 @@ Task<> UnrecordedChanges::follow(Change change) {
   has_recorded_.notify();
 }
 
+// Once the last change counts, only the drops of earlier ones may not.
 Task<> UnrecordedChanges::await_recorded(VmId vm, PageRange pages) {
-  const auto is_in_the_way = [vm, pages, last = added_](const auto& entry) {
-    return entry.first <= last && entry.second.touches(vm, pages);
-  };
-  while (std::ranges::any_of(changes_, is_in_the_way)) co_await has_recorded_.wait();
+  const auto last = std::ranges::find_if(
+      std::views::reverse(changes_), [&](const auto& it) { return it.second.touches(vm, pages); });
+  if (last == changes_.rend()) co_return;
+  for (const uint64_t number = last->first; changes_.contains(number);)
+    co_await has_recorded_.wait();
+  if (const uint64_t drop = drops_.last_of(vm, pages); drop > 0 && pages.count > 1)
+    co_await ledger_.record(kNever, drop);
 }
 
 std::optional<Duration> UnrecordedChanges::longest_wait(VmId vm, PageRange pages) const {

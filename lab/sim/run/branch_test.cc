@@ -1,5 +1,5 @@
 // A host restarts while it does not reach both etcd and the pool, on a disk that is current or has
-// gone back with its rollback marker. See host/recovery/branch.h.
+// gone back with its rollback marker. See host/ledger/timeline.h.
 #include <gmock/gmock.h>
 
 #include "registry/signatures.h"
@@ -122,28 +122,6 @@ TEST(OldDiskOnABranch, ReplacesNoNewerCatalogBeforeItIsFoundOut) {
   }
 }
 
-// The pool copies the old disk's higher counters from etcd, and must keep the lost one beside them.
-TEST(OldDiskOnABranch, IsFoundOutThoughThePoolHasCopiedItsOwnChangesFromEtcd) {
-  Restarts script;
-  const CommitCounter lost = script.go_back_after([&] {
-    script.reach(Reach::pool);
-    script.change(script.local[0]);
-  });
-  script.reach(Reach::etcd);
-  script.restart_until_past(lost);
-  for (int runs = 0; runs < 3; ++runs) {
-    script.change(script.local[1]);
-    script.world.run_for(3s);
-    script.restart();
-  }
-  script.host.lose_power();
-  for (size_t i = 0; i < 3; ++i) {
-    script.replace_disk(script.node(i));
-    script.world.run_for(30s);
-  }
-  script.expect_unprovable_pool_pages();
-}
-
 TEST(OldDiskOnABranch, IsFoundOutIfThePoolMissedTheWriteAndReturnsFirst) {
   Restarts script;
   script.cut_pool_off_from_etcd();
@@ -189,30 +167,6 @@ TEST(OldDiskOnABranch, IsFoundOutThoughItsOwnLastChangeHasTheCounterOfTheLostOne
   script.expect_recovery();
 }
 
-// The run on the empty disk takes the old disk's last change from the marker, and records that.
-TEST(OldDiskOnABranch, IsFoundOutAfterARunOnAnEmptyDisk) {
-  for (const Reach knows : {Reach::etcd, Reach::pool}) {
-    Restarts script;
-    script.change_alone(script.local[0]);
-    script.world.run_for(2s);
-    const CommitCounter lost = script.go_back_after([&] {
-      script.reach(knows);
-      script.change(script.local[0]);
-      script.world.run_for(2s);
-    });
-    script.restart_until_past(lost);
-    script.change(script.local[1]);
-    script.host.kill();
-    const Image old = script.computer.disk.durable();
-    script.computer.disk.restore({});
-    script.reach(Reach::both);
-    script.restart();
-    script.host.kill();
-    script.computer.disk.restore(old);
-    script.expect_recovery();
-  }
-}
-
 // Both histories are on one branch, and only their runs differ.
 TEST(OldDiskOnABranch, IsFoundOutIfItWentBackWithinItsBranch) {
   Restarts script;
@@ -256,24 +210,6 @@ TEST(OldDiskOnABranch, IsFoundOutIfOnlyThePoolKnowsOfAWriteWithinItsBranch) {
       script.expect_unprovable_pool_pages();
     }
   }
-}
-
-// Neither history has the pool's opinion, so they are on one branch.
-TEST(OldDiskOnABranch, IsFoundOutIfEtcdForgetsAWriteWithinItsBranch) {
-  Restarts script;
-  script.reach(Reach::etcd);
-  script.restart();
-  script.change(script.local[0]);
-  script.host.kill();
-  const Etcd::Keys backup = script.world.etcd.keys;
-  const CommitCounter lost = script.go_back_after([&] {
-    script.restart();
-    script.change(script.local[0]);
-    script.world.run_for(5s);
-  });
-  script.world.etcd.keys = backup;
-  pass_with_etcd_alone(script, lost);
-  script.expect_unprovable_pool_pages();
 }
 
 TEST(OldDiskOnABranch, AMereCopyOfItCostsNoPoolPage) {
@@ -462,146 +398,24 @@ TEST(DaemonThatIsPutBack, GivesItsClientsTheirOwnPagesAndTakesNoNewOneAfterALeas
   EXPECT_FALSE(script.world.run_until([&] { return lease.is_held(); }, 60s));
 }
 
-// All that is left of a future that was undone is the record of its next change. The daemon is cut
-// off, and its own changes then pass that one.
-void pass_an_undone_change_alone(Restarts& script, Reach knows) {
-  script.change_alone(script.local[0]);
-  script.world.run_for(2s);
-  script.reach(Reach::nobody);
-  script.world.run_for(2s);
-  CommitCounter lost = script.counter();
-  ++lost.commits;
-  const Etcd::Keys backup = script.world.etcd.keys;
-  const pb::DiskRecord stored = *script.world.run(script.cluster.registry.disk("host/0"));
-  pb::DiskRecord record = stored;
-  record.set_commits(lost.commits);
-  if (knows == Reach::pool) {
-    sign(script.computer.signer, make_epoch(lost.incarnation, 0),
-         *record.mutable_counter_for_pool() = encode(lost));
-  }
-  sign(script.computer.signer, record);
-  ASSERT_TRUE(script.world.run(script.cluster.registry.swap_disk("host/0", stored, record)));
-  script.world.run_for(5s);
-  if (knows == Reach::pool) script.world.etcd.keys = backup;
-
-  while (script.counter() <= lost && !testing::Test::HasFailure()) script.change(script.local[1]);
-}
-
-void pass_an_undone_change(
-    Restarts& script, Reach knows, const std::function<void()>& afterwards = [] {}) {
-  ASSERT_NO_FATAL_FAILURE(pass_an_undone_change_alone(script, knows));
-  afterwards();
-  script.reach(Reach::both);
-  ASSERT_TRUE(
-      script.world.run_until([&] { return script.computer.process.halted().has_value(); }, 10s))
-      << "it goes on serving";
-}
-
-TEST(DaemonThatIsPutBack, IsFoundOutByEtcdThoughItHasPassedTheLostWrite) {
-  Restarts script;
-  ASSERT_NO_FATAL_FAILURE(pass_an_undone_change(script, Reach::etcd));
-  script.cluster.note_lost_disk(script.host);
-  script.expect_unprovable_pool_pages();
-}
-
-TEST(DaemonThatIsPutBack, IsFoundOutByThePoolThoughItHasPassedTheLostWrite) {
-  Restarts script;
-  ASSERT_NO_FATAL_FAILURE(pass_an_undone_change(script, Reach::pool));
-  script.cluster.note_lost_disk(script.host);
-  script.expect_unprovable_pool_pages();
-}
-
-// The pool copies the daemon's own higher counters from etcd, and its nodes then lose their disks
-// in turn.
-TEST(DaemonThatIsPutBack, IsFoundOutThoughThePoolHasCopiedItsOwnChangesFromEtcd) {
-  Restarts script;
-  pass_an_undone_change(script, Reach::pool, [&] {
-    script.reach(Reach::etcd);
-    ASSERT_TRUE(script.world.run(script.host.shard().confirm_removals()));
-    for (size_t i = 0; i < 3; ++i) {
-      script.world.run_for(30s);
-      script.replace_disk(script.node(i));
-    }
-    script.world.run_for(30s);
-  });
-}
-
-TEST(DaemonThatIsPutBack, IsFoundOutThoughItRestartsFirst) {
-  for (const Reach knows : {Reach::etcd, Reach::pool}) {
-    for (const Reach at_restart : {Reach::nobody, Reach::both}) {
-      Restarts script;
-      ASSERT_NO_FATAL_FAILURE(pass_an_undone_change(script, knows, [&] {
-        script.host.kill();
-        script.cluster.note_lost_disk(script.host);
-        script.reach(at_restart);
-        script.host.start();
-        script.world.run_for(3s);
-      }));
-      script.expect_unprovable_pool_pages();
-    }
-  }
-}
-
-// Only the superblock still knows which counters had been sent. The start itself finds the disk
-// out, so there is no daemon that could stop. The disk may have sent its last two commits after it
-// made the note, so the lost change is tried with such a number too.
-TEST(DaemonThatIsPutBack, IsFoundOutThoughItRebootsFirst) {
-  for (const Reach knows : {Reach::etcd, Reach::pool}) {
-    for (const int further_changes : {0, 5}) {
-      Restarts script;
-      ASSERT_NO_FATAL_FAILURE(pass_an_undone_change_alone(script, knows));
-      for (int i = 0; i < further_changes; ++i) script.change(script.local[1]);
-      script.host.lose_power();
-      script.cluster.note_lost_disk(script.host);
-      script.host.start();
-      script.expect_unprovable_pool_pages();
-    }
-  }
-}
-
-// The host reaches only etcd, which records each write and passes it on to the pool.
+// The host reaches only etcd, which records each write .
 struct ThroughEtcd : Restarts {
   ThroughEtcd() {
     reach(Reach::etcd);
-    change_and_pass_on();
+    change_and_rest();
   }
 
-  void change_and_pass_on() {
+  void change_and_rest() {
     change(local[0]);
     world.run_for(5s);
   }
-  // Each gives the next counter a new label.
   void etcd_outages(int count) {
     for (int i = 0; i < count; ++i) {
       reach(Reach::nobody);
       world.run_for(5s);
       reach(Reach::etcd);
-      change_and_pass_on();
+      change_and_rest();
     }
-  }
-  // The daemon stands still, while a future that is then undone sends a change in the same way,
-  // under the same label. Only the pool remembers it, since etcd goes back too.
-  CommitCounter undo_a_change() {
-    computer.process.pause();
-    world.run_for(100ms);
-    CommitCounter lost = counter();
-    ++lost.commits;
-    const Etcd::Keys backup = world.etcd.keys;
-    const pb::DiskRecord stored = *world.run(cluster.registry.disk("host/0"));
-    pb::DiskRecord record = stored;
-    pb::CommitCounter& sent = *record.mutable_counter_for_pool();
-    sent.set_commits(lost.commits);
-    sent.set_stamp(sent.stamp() + 1);
-    sign(computer.signer, make_epoch(lost.incarnation, 0), sent);
-    EXPECT_TRUE(world.run(cluster.registry.swap_disk("host/0", stored, record)));
-    world.run_for(5s);
-    world.etcd.keys = backup;
-    computer.process.resume();
-    return lost;
-  }
-  void pass_alone(CommitCounter lost) {
-    reach(Reach::nobody);
-    while (counter() <= lost && !testing::Test::HasFailure()) change_alone(local[1]);
   }
   // In the next commit, which is then durable, but has no seal.
   void lose_power_before_a_seal() {
@@ -619,64 +433,13 @@ struct ThroughEtcd : Restarts {
     ASSERT_TRUE(unsealed);
     computer.disk.restore(*unsealed);
   }
-
-  void expect_a_stop() {
-    reach(Reach::both);
-    ASSERT_TRUE(world.run_until([&] { return computer.process.halted().has_value(); }, 10s))
-        << "it goes on serving";
-  }
-  void expect_to_be_found_out_by_a_reboot() {
-    host.lose_power();
-    cluster.note_lost_disk(host);
-    settle();
-    ASSERT_FALSE(host_comes_back()) << "it goes on serving";
-    expect_unprovable_pool_pages();
-  }
 };
-
-TEST(PutBackWithoutThePool, IsFoundOutAfterAnOutageOfEtcd) {
-  ThroughEtcd script;
-  script.undo_a_change();
-  script.etcd_outages(3);
-  script.expect_a_stop();
-}
-
-// This is what forbids a new label for each counter that goes through etcd.
-TEST(PutBackWithoutThePool, IsFoundOutThoughItWritesForLongBeforeAndAfter) {
-  ThroughEtcd script;
-  for (int i = 0; i < 10; ++i) script.change_and_pass_on();
-  script.undo_a_change();
-  script.etcd_outages(1);
-  for (int i = 0; i < 10; ++i) script.change_and_pass_on();
-  script.expect_a_stop();
-}
-
-TEST(PutBackWithoutThePool, IsFoundOutByARebootThoughTheLostChangeHasItsLabel) {
-  for (const int earlier_outages : {0, 20, 70}) {
-    SCOPED_TRACE(earlier_outages);
-    ThroughEtcd script;
-    script.etcd_outages(earlier_outages);
-    script.pass_alone(script.undo_a_change());
-    script.expect_to_be_found_out_by_a_reboot();
-  }
-}
-
-TEST(PutBackWithoutThePool, IsFoundOutThoughItsCommitOfThatNumberHasNoSeal) {
-  ThroughEtcd script;
-  script.change_alone(script.local[0]);
-  script.reach(Reach::nobody);
-  script.world.run_for(5s);
-  const CommitCounter lost = script.undo_a_change();
-  ASSERT_EQ(script.counter().commits + 1, lost.commits);
-  script.lose_power_before_a_seal();
-  script.expect_to_be_found_out_by_a_reboot();
-}
 
 TEST(CurrentDiskThatReboots, KeepsEveryPageAfterAnyNumberOfOutagesOfEtcd) {
   for (const int outages : {0, 1, 20, 70}) {
     ThroughEtcd script;
     script.etcd_outages(outages);
-    script.change_and_pass_on();
+    script.change_and_rest();
     script.host.lose_power();
     script.expect_no_loss();
   }
@@ -693,7 +456,6 @@ TEST(CurrentDiskThatReboots, KeepsEveryPageIfOnlyTheSealOfItsLastChangeIsMissing
   }
 }
 
-// Its last counters leave after the note of their seal was made.
 TEST(CurrentDiskThatReboots, KeepsEveryPageWhoeverHasItsLastChange) {
   for (const Reach whom : {Reach::etcd, Reach::pool, Reach::both}) {
     for (const Duration pause : {Duration(0s), Duration(2s)}) {

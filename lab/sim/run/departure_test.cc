@@ -50,6 +50,12 @@ struct CutDemotion : Script {
     });
   }
 
+  int drops_in_etcd() {
+    pb::LedgerRoot root;
+    root.ParseFromString(world.run(cluster.registry.disk(host.name()))->ledger_root());
+    return root.dropped_versions_size();
+  }
+
   void lose_disk_and_recover() {
     replace_disk(host);
     heal_and_read();
@@ -80,8 +86,8 @@ TEST(Departure, AChangeIsNotUndoneByACopyThatThePoolMayListEvenAfterARestart) {
       const size_t changed = std::ranges::count_if(local, [&](PageNo page) {
         return (frees ? script.free(page) : script.world.run(script.write(page))).has_value();
       });
-      EXPECT_LT(changed, local.size());
       EXPECT_GT(changed, local.size() / 2);
+      EXPECT_GT(script.drops_in_etcd(), 0);
       script.lose_disk_and_recover();
     }
   }
@@ -91,16 +97,14 @@ TEST(Departure, AChangeIsNotUndoneByACopyThatThePoolMayListEvenAfterARestart) {
 TEST(Departure, ACheckpointRemembersWhichPagesThePoolMayList) {
   CutDemotion script(true);
   const std::vector<PageNo> local = script.pages_where(&PageLocation::is_local);
-  const auto is_refused = [&](PageNo page) { return !script.world.run(script.write(page)); };
-  std::vector<PageNo> departing;
-  std::vector<PageNo> others;
-  for (const PageNo page : local) (script.free(page) ? others : departing).push_back(page);
-  ASSERT_FALSE(departing.empty());
-  for (int round = 0; round < 2000; ++round) ASSERT_FALSE(is_refused(others.front()));
+  for (int round = 0; round < 2000; ++round)
+    ASSERT_TRUE(script.world.run(script.write(local.back())));
   script.host.kill();
   script.host.start();
   ASSERT_TRUE(script.host_comes_back());
-  EXPECT_TRUE(std::ranges::all_of(departing, is_refused));
+  const int before = script.drops_in_etcd();
+  for (const PageNo page : local) ASSERT_TRUE(script.free(page));
+  EXPECT_GT(script.drops_in_etcd(), before);
   script.lose_disk_and_recover();
 }
 

@@ -149,34 +149,6 @@ TEST_F(RestoredEtcd, ALostHostDiskNeedsTheWholePoolAndThenAnOrder) {
   read_everything();
 }
 
-// The host loses the pool at each moment of an overwrite. The newest catalog may then omit the
-// page, and only etcd knows that the overwrite was refused.
-TEST(ForgottenRefusal, CostsNoPageWithoutAnOrderThatSaysSo) {
-  int refusals = 0;
-  for (Duration delay = 0us; delay < 3ms; delay += 200us) {
-    for (const bool has_roll_call : {false, true}) {
-      Script script;
-      const Etcd::Keys backup = script.world.etcd.keys;
-      const PageNo page = script.pages_where(&PageLocation::in_pool).front();
-      script.world.loop.at(script.world.now() + delay, [&] { script.cut_host_off(); });
-      if (script.world.run(script.write(page))) continue;
-      refusals += !script.world.run(script.cluster.registry.refusals(OwnerId{0}))->empty();
-      script.world.etcd.restore(backup);
-      if (has_roll_call) {
-        script.world.fabric.mend_all();
-        script.heal();
-      }
-      script.replace_disk(script.host);
-      script.world.fabric.mend_all();
-      if (script.host_comes_back()) script.read_everything();
-      EXPECT_TRUE(has_roll_call
-                      ? script.host.serving()
-                      : script.host.shard().status().cost_of_remedy().contains("refused"));
-    }
-  }
-  EXPECT_GT(refusals, 0);
-}
-
 // The disk has had two incarnations that etcd forgets, so it outranks the one that stands in for
 // it.
 TEST(RestoreWithoutAPool, ADiskOfAForgottenIncarnationDoesNotComeBack) {
@@ -221,12 +193,14 @@ TEST(RestoreWithoutAPool, ARemovedVmStaysRemovedIfTheDiskIsLostJustAfterTheRollC
 
 TEST_F(RestoredEtcd, AnAbsentNodeHoldsUpTheRollCallUntilItIsRetired) {
   node(2).kill();
+  node(1).lose_power();  // So the host has no majority either.
   world.etcd.restore(backup);
+  node(1).start();
   world.run_for(15s);
   EXPECT_EQ(host.shard().status().roll_call_waits_for(), "pool/2");
-  EXPECT_TRUE(write_local_page());
-  EXPECT_FALSE(try_to_write(&PageLocation::in_pool));
+  EXPECT_FALSE(write_local_page());
   read_everything();
+
   retire_by_force(node(2));
   heal();
   EXPECT_EQ(host.shard().status().roll_call_waits_for(), "");
@@ -245,12 +219,16 @@ TEST_F(RestoredEtcd, ASwapDiskNeedsThePoolOnceAfterAColdStart) {
   EXPECT_TRUE(write_local_page());
 }
 
-TEST_F(RestoredEtcd, AColdStartBesideAnAbsentNodeDelaysNoHost) {
+TEST_F(RestoredEtcd, AColdStartBesideAnAbsentNodeDelaysOnlyAHostThatReboots) {
   world.etcd.begin_era(EraCause::restore);
   heal();
   node(2).kill();
   world.etcd.begin_era(EraCause::cold_start);
+  overwrite_pool_page();
+  world.etcd.begin_era(EraCause::cold_start);
   reboot(host);
+  ASSERT_FALSE(host_serves());
+  retire_by_force(node(2));
   ASSERT_TRUE(host_serves()) << host.waiting_for();
   overwrite_pool_page();
   read_everything();

@@ -126,13 +126,14 @@ struct ForgottenStart : testing::Test, Script {
   ForgottenStart() {
     host.lose_power();
     const auto backup = world.etcd.keys;
-    const auto skip_some = [&](pb::DiskRecord& record) {
-      record.set_issued(10);
-      sign(host.computer().signer, record);
-    };
-    EXPECT_TRUE(world.run(cluster.registry.update_disk(host.name(), skip_some)));
-    host.start();
-    while (!host.computer().rollback_marker.counter) world.run_for(1us);
+    // Each start that gets this far takes an incarnation.
+    for (int starts = 0; starts < 8; ++starts) {
+      host.kill();
+      host.start();
+      for (const auto before = world.etcd.keys.at("disks/host/0");
+           world.etcd.keys.at("disks/host/0") == before;)
+        world.run_for(1us);
+    }
     node(0).kill();
     node(1).kill();
     world.run_for(2s);
@@ -193,6 +194,9 @@ TEST(FenceOfALaterBoot, CostsTheDiskThatWentBackWithItsMarker) {
   ASSERT_TRUE(script.world.run_until([&] { return computer.process.halted().has_value(); }, 20s));
   script.host.kill();
   computer.etcd.cut_off = false;
+  script.host.start();
+  ASSERT_FALSE(script.host_comes_back());
+  ASSERT_TRUE(script.host.shard().override_start(pb::TRUST_CATALOG));
   script.heal_and_read();
   EXPECT_FALSE(script.pages_where(&PageLocation::is_lost).empty());
 }
@@ -229,7 +233,11 @@ void go_back_with_the_marker_and_start_alone(
   script.world.fabric.mend_all();
   script.world.run_for(20s);
   script.host.kill();
-  computer.etcd.cut_off = false;
+  const bool has_reached_etcd = !std::exchange(computer.etcd.cut_off, false);
+  script.host.start();
+  if (has_reached_etcd && !script.host_comes_back()) {
+    ASSERT_TRUE(script.host.shard().override_start(pb::TRUST_CATALOG));
+  }
   script.heal_and_read();
 }
 

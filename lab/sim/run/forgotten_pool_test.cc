@@ -188,6 +188,10 @@ TEST(EmptiedPool, WaitsForNoNodeBelowOneThatNeverStarted) {
   script.heal();
   script.host.lose_power();
   for (PoolServer* server : script.cluster.pool()) script.replace_disk(*server);
+  script.host.start();
+  ASSERT_FALSE(script.host_comes_back());
+  ASSERT_TRUE(script.host.waiting_for().starts_with("an operator"));
+  ASSERT_TRUE(script.host.shard().override_start(pb::TRUST_DISK));
   script.heal_and_read();
 }
 

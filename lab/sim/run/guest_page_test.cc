@@ -290,11 +290,10 @@ TEST(GuestPage, TheLocalPagesOfAGuestThatHasExitedAreFreedWhileThePoolIsAway) {
   EXPECT_GT(run.host.shard().status().vms(0).pool_pages(), 0);
 }
 
-// The host reaches every node, but they cannot pass a catalog on to each other.
 TEST(GuestPage, TheLocalPagesOfAGuestThatHasExitedAreFreedWhileThePoolTakesNoCatalog) {
   PooledGuest run;
   run.cluster.end_fault_free_period();
-  leave_no_pair_for_a_catalog(run);
+  withhold(run, Withheld::records);
   run.world.run_for(3s);
   Scope release;
   release.spawn(run.detach_and_release());

@@ -41,7 +41,7 @@ TEST(HostStart, NodesThatJoinWhileAHostIsDownLearnHowFarItCame) {
   script.heal_and_read();
 }
 
-TEST(HostStart, AfterARebootAHostNeedsAMajorityOfThePoolOrAnOperator) {
+TEST(HostStart, AfterARebootAHostNeedsAMajorityOfItsWitnessesOrAnOperator) {
   Script script;
   for (int i = 0; i < 2; ++i) script.cluster.add_pool_node().start();
   script.world.run_for(10s);
@@ -54,6 +54,7 @@ TEST(HostStart, AfterARebootAHostNeedsAMajorityOfThePoolOrAnOperator) {
   script.node(1).kill();
   EXPECT_TRUE(reboot());
   script.node(2).kill();
+  script.cluster.pool()[3]->kill();
   EXPECT_FALSE(reboot());
   script.world.etcd.down = true;
   EXPECT_FALSE(reboot());

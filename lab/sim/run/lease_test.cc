@@ -167,9 +167,8 @@ TEST(Successor, WaitsFromTheLastFenceOn) {
   script.leave_in_reach(script.first, Source::pool);
   script.first.process.resume();
   script.host.start();
-  // It has fenced etcd, and then loses the pool for longer than a lease.
-  ASSERT_TRUE(script.world.run_until(
-      [&] { return script.host.computer().rollback_marker.counter.has_value(); }));
+  // It fences etcd, and then loses the pool for longer than a lease.
+  while (!script.host.waiting_for().contains("to record its start")) script.world.run_for(1us);
   script.cut_host_off_both_ways();
   EXPECT_FALSE(script.world.run_until([&] { return !former.is_held(); }, 60s));
   script.first.process.pause();

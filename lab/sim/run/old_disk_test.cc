@@ -68,7 +68,7 @@ TEST_F(OldDisk, DoesNotUndoAWrite) {
 }
 
 // One pool node has heard of a change, and answers only after the others have confirmed the disk.
-TEST_F(OldDisk, ThatALateAnswerExposesStopsOnceBeforeItServes) {
+TEST_F(OldDisk, ThatALateAnswerExposesNeverServes) {
   const auto reach = [&](bool is_the_informed_node) {
     world.fabric.mend_all();
     for (size_t i = 0; i < 3; ++i) {
@@ -85,15 +85,13 @@ TEST_F(OldDisk, ThatALateAnswerExposesStopsOnceBeforeItServes) {
 
   cluster.note_old_disk(host);
   replace_disk(host, old);
-  const uint64_t starts = host.starts();
   host.computer().etcd.cut_off = false;
   reach(false);
-  ASSERT_TRUE(world.run_until([&] { return host.waiting_for().contains("to fence"); }, 20s));
+  while (!host.waiting_for().contains("to record its start")) world.run_for(1us);
   reach(true);
-  ASSERT_TRUE(world.run_until([&] { return host.serving() || host.starts() > starts; }, 20s));
-  EXPECT_FALSE(host.serving());
+  EXPECT_FALSE(host_comes_back());
   heal_and_read();
-  EXPECT_EQ(host.starts(), starts + 1);
+  EXPECT_FALSE(pages_where(&PageLocation::is_lost).empty());
 }
 
 TEST_F(OldDisk, DoesNotUndoAFree) {
@@ -137,14 +135,17 @@ TEST(OldDiskAfterAnOutage, WhatOnlyEtcdHeardOfReachesThePoolAsSoonAsItAnswers) {
   }
 }
 
-TEST_F(OldDisk, WhatOnlyEtcdHeardOfReachesThePoolThoughTheHostIsDown) {
+TEST_F(OldDisk, NeedsAnOrderIfEtcdForgetsWhatOnlyItHeardOf) {
   const auto backup = world.etcd.keys;
   cut_host_off_both_ways();
   ASSERT_TRUE(world.run(write(local[0], 10s)));
   host.lose_power();
   world.run_for(3s);
-  world.etcd.keys = backup;
-  reboot_on_old_disk();
+  world.etcd.restore(backup);
+  world.fabric.mend_all();
+  replace_disk(host, old);
+  EXPECT_FALSE(host_comes_back());
+  EXPECT_EQ(host.remedy(), pb::TRUST_DISK);
 }
 
 TEST_F(OldDisk, AHostThatReachesNobodyRefusesChangesAndServesReads) {
@@ -380,6 +381,7 @@ TEST(RecoveredDisk, AnEarlyCopyOfItIsRefusedToAGuestThatHasSwappedOutSince) {
 
   const Image early = script.host.computer().disk.durable();
   ASSERT_TRUE(cache().accept_guest(claim));
+  cache().note_guest_checks_versions();
   ASSERT_TRUE(script.world.run(script.write(script.pages_where(&PageLocation::in_pool).front())));
   claim = cache().claim();
   script.replace_disk(script.host, early);
@@ -405,7 +407,7 @@ TEST_P(NewGuest, GetsNoPageOfAnEarlierOneWhateverItsNotesSay) {
   }
   cluster.end_fault_free_period();
   // The pages can be read, but not freed, since no two nodes can take a catalog.
-  leave_no_pair_for_a_catalog(*this);
+  withhold(*this, Withheld::records);
   vm().space()->record_as_memory();
   for (const bool can_free : {false, true}) {
     Loop& daemon = host.computer().process;
@@ -420,7 +422,7 @@ TEST_P(NewGuest, GetsNoPageOfAnEarlierOneWhateverItsNotesSay) {
     reading.spawn([](Memory& guest, PageNo wanted) -> Task<> {
       EXPECT_EQ(co_await guest.access(wanted, {}), kZeros);
     }(*memory, page));
-    if (can_free) world.fabric.mend_all();
+    if (can_free) withhold(*this, Withheld::nothing);
     world.run_for(20s);
     EXPECT_EQ(memory->stopped().has_value(), can_free);
   }

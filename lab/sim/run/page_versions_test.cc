@@ -195,6 +195,8 @@ TEST_F(PageVersions, AHypervisorThatNamesItsPredecessorsVersionsGetsNoPage) {
 
 TEST_F(PageVersions, ARecoveryAfterAnOverwriteOffersNoStalePage) {
   constexpr PageNo kChanged = 0;
+  world.run_for(6s);  // For the dead slots so far to be reported.
+
   ASSERT_TRUE(location_of(kChanged).in_pool());
   world.run(memory_->access(kChanged, {}));  // A page that is first read keeps its pool copy.
   write(kChanged);
@@ -272,7 +274,7 @@ TEST_F(PageVersions, DeadPoolPagesAreReportedInBatches) {
   }
   world.run_for(6s);
   world.fabric.on_send = observe;
-  EXPECT_LE(catalogs, 2);
+  EXPECT_LE(catalogs, 2 * cluster.pool().size());
   put_disk_back({});
   for (size_t i = 0; i < 20; ++i) EXPECT_FALSE(location_of(pages[i * 7]).is_stored());
 }

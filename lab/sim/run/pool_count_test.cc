@@ -21,7 +21,6 @@ struct UnlistedPage : Script {
     cut_host_off_both_ways();
   }
   int64_t counted() { return host.shard().status().vms(0).pool_pages(); }
-  int64_t unconfirmed() { return host.shard().status().vms(0).unconfirmed_pages(); }
   void restart() {
     writing.reset();
     host.kill();
@@ -66,7 +65,6 @@ TEST(PoolCount, ItLeavesItOutAfterARestartWithoutThePoolToo) {
     for (int restarts = 0; restarts < 2; ++restarts) {
       run.restart();
       EXPECT_EQ(run.counted(), run.pages.size() - 1);
-      EXPECT_EQ(run.unconfirmed(), 1);
     }
     run.expect_count_to_outlast_the_disk();
   }
@@ -79,16 +77,6 @@ TEST(PoolCount, AfterThatRestartItHasThePageAgainOnceThePoolDoes) {
   run.host.computer().etcd.cut_off = false;
   run.world.run_for(30s);
   EXPECT_EQ(run.counted(), run.pages_where(&PageLocation::in_pool).size());
-  EXPECT_EQ(run.unconfirmed(), 0);
-}
-
-TEST(PoolCount, ItCountsNoPageIfTheMarkerHasNoBounds) {
-  UnlistedPage run;
-  run.writing.reset();
-  run.host.computer().rollback_marker.unlisted_pages = {};
-  run.restart();
-  EXPECT_EQ(run.counted(), 0);
-  EXPECT_EQ(run.unconfirmed(), run.pages.size());
 }
 
 TEST(PoolCount, ARestartAtRestLeavesItAsItWas) {

@@ -64,6 +64,7 @@ TEST(Recovery, PagesThatCannotBeProvedCurrentStayUntilAnOperatorDiscardsThem) {
   Script script;
   script.host.kill();
   script.node(0).kill();
+  script.world.etcd.begin_era(EraCause::cold_start);
   script.replace_disk(script.node(1));
   script.replace_disk(script.node(0));
   script.replace_disk(script.host);
@@ -81,20 +82,19 @@ TEST(Recovery, PagesThatCannotBeProvedCurrentStayUntilAnOperatorDiscardsThem) {
   script.heal_and_read();
 }
 
-// In some of these runs, the two nodes that lose their disks had the only catalog there ever was.
-TEST(Recovery, ADrainDoesNotHideThatTwoNodesLostTheirDisksTogether) {
+TEST(Recovery, ADrainDoesNotHideThatThreeNodesLostTheirDisksTogether) {
   for (size_t first = 0; first < 3; ++first) {
     Script script;
-    PoolServer& leaver = script.node(first);
-    PoolServer& partner = script.node(first + 1);
-    script.host.kill();
-    leaver.kill();
-    script.replace_disk(partner);
-    script.replace_disk(leaver);
+    const Image old = script.node(first + 2).computer().disk.durable();
+    ASSERT_TRUE(script.free(script.pages_where(&PageLocation::in_pool).front()));
+    script.host.lose_power();
+    script.world.run_for(2s);
+    script.replace_disk(script.node(first));
+    script.replace_disk(script.node(first + 1));
+    script.replace_disk(script.node(first + 2), old);
     script.cluster.add_pool_node().start();
-    script.world.run(order_drain(script.cluster, leaver));
+    script.world.run(order_drain(script.cluster, script.node(first)));
     script.world.run_for(30s);
-    EXPECT_NE(leaver.status().state(), pb::PoolMember::LEFT);
 
     script.replace_disk(script.host);
     EXPECT_FALSE(script.host_comes_back());
@@ -109,7 +109,8 @@ TEST(Recovery, ARecoveryWaitsForSegmentsThatNoNodeCanReadJustNow) {
   for (size_t i = 0; i < 3; ++i) script.node(i).computer().disk.reads_fail = true;
   script.replace_disk(script.host);
   EXPECT_TRUE(
-      script.world.run_until([&] { return script.host.remedy() == pb::DISCARD_PAGES; }, 120s));
+      script.world.run_until([&] { return script.host.remedy() == pb::DISCARD_PAGES; }, 120s))
+      << script.host.waiting_for();
   for (size_t i = 0; i < 3; ++i) script.node(i).computer().disk.reads_fail = false;
   script.heal_and_read();
   EXPECT_EQ(script.pages_where(&PageLocation::in_pool).size(), in_pool);

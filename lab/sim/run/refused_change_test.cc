@@ -2,20 +2,21 @@
 // lost next.
 #include <gtest/gtest.h>
 
+#include "base/rare_path.h"
 #include "io/gather.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
 namespace {
 
-// A series of cuts ends as soon as one comes too late, which must happen before this many.
-constexpr int kCuts = 200;
+// By then an undisturbed change has ended.
+constexpr Duration kCutTime = 3ms;
 
-// The catalog without the page is stored, but the host never hears so.
-TEST(RefusedChange, ARefusedWriteNeverComesBackAndItsPageReturnsToTheCatalog) {
+TEST(RefusedChange, ARefusedWriteNeverComesBackAndItsPageStaysInTheCatalog) {
   Script script;
   const PageNo page = script.pages_where(&PageLocation::in_pool).front();
   script.cut_host_off();
+  script.world.run_for(100ms);
   EXPECT_TRUE(failed_with(script.world.run(script.write(page)), Code::no_space));
   script.host.kill();
   script.heal_and_read();
@@ -25,50 +26,51 @@ TEST(RefusedChange, ARefusedWriteNeverComesBackAndItsPageReturnsToTheCatalog) {
   EXPECT_TRUE(script.world.run(script.vm().space()->swap_in(page, Need::read)));
 }
 
-// Each case cuts the host off one message later, so that its catalog is in turn unsent, on one
-// node, and on both without the host having heard so.
-TEST(RefusedChange, ARefusedWriteCostsNothingThoughTheDiskIsLostBeforeThePoolIsBack) {
+// Each case cuts the host off one message later. The write is first refused, and then etcd stands
+// in for a catalog that is unsent, or stored without the host having heard so.
+TEST(RefusedChange, AWriteThatIsCutOffIsAnsweredAndCostsNothingThoughTheDiskIsLostNext) {
   for (const auto cut : {&Script::cut_host_off, &Script::cut_host_off_both_ways}) {
+    const auto& by_etcd = rare_paths()["host: only etcd records a drop"];
+    const uint64_t before = by_etcd;
     int refused = 0;
-    for (Duration delay = 0us; delay < kCuts * 100us; delay += 100us) {
+    for (Duration delay = 0us; delay < kCutTime; delay += 100us) {
       Script script;
       const PageNo page = script.pages_where(&PageLocation::in_pool).front();
       script.world.loop.at(script.world.now() + delay, [&] { (script.*cut)(); });
-      if (script.world.run(script.write(page))) break;
-      ++refused;
-      script.world.run_for(3ms);
-      ASSERT_TRUE(script.vm().model.pages[page].settled_in_pool);
+      const bool is_refused = !script.world.run(script.write(page));
+      refused += is_refused;
+      script.world.run_for(kCutTime);
+      ASSERT_EQ(script.vm().model.pages[page].settled_in_pool, is_refused);
       script.replace_disk(script.host);
       script.heal_and_read();
     }
-    EXPECT_TRUE(refused > 2 && refused < kCuts) << "the cuts must span the whole write";
+    EXPECT_TRUE(refused > 0 && by_etcd > before)
+        << "the cuts must span the whole write, and " << refused << " came before it";
   }
 }
 
-// The writes are caught only if the last catalog was stored a moment ago, as it is in most seeds.
-TEST(RefusedChange, HundredsOfWritesThatThePoolsFailureCaughtInFlightAreRefusedAndCostNothing) {
-  size_t most_records = 0;
+// The writes are caught only if the last record was stored a moment ago, as it is in most seeds.
+TEST(RefusedChange, HundredsOfChangesThatThePoolsFailureCaughtInFlightAreAnsweredAndNotUndone) {
+  size_t most_taken = 0;
   for (uint64_t seed = 1; seed <= 6; ++seed) {
     Script script(seed, 3);
     const auto pages = script.pages_where(&PageLocation::in_pool);
     ASSERT_GT(pages.size(), 300);
     ASSERT_TRUE(script.free(pages.back()));
     script.world.run_for(10ms);
-    script.cut_host_off();
-    std::vector<Task<Result<>>> writes;
-    for (size_t i = 0; i + 1 < pages.size(); ++i) writes.push_back(script.write(pages[i]));
-    for (const Result<>& written : script.world.run(gather(std::move(writes))))
-      EXPECT_FALSE(written);
-    const auto records = [&] {
-      return script.world.run(script.cluster.registry.refusals(OwnerId{0}))->size();
-    };
-    most_records = std::max(most_records, records());
+    script.cut_host_off_both_ways();
+    std::vector<Task<Result<>>> changes;
+    for (size_t i = 0; i + 20 < pages.size(); ++i)
+      changes.push_back(i % 4 == 0
+                            ? script.write(pages[i])
+                            : script.vm().space()->free({pages[i], 1}, script.world.now() + 1s));
+    const size_t taken = std::ranges::count(script.world.run(gather(std::move(changes))), true,
+                                            &Result<>::has_value);
+    most_taken = std::max(most_taken, taken);
     script.replace_disk(script.host);
     script.heal_and_read();
-    script.world.run_for(20s);
-    EXPECT_EQ(records(), 0);
   }
-  EXPECT_GT(most_records, 2);
+  EXPECT_GT(most_taken, 200);
 }
 
 TEST(RefusedChange, AWriteThatComesAfterThePoolHasFailedIsRefusedWithoutTheRegistry) {
@@ -77,7 +79,7 @@ TEST(RefusedChange, AWriteThatComesAfterThePoolHasFailedIsRefusedWithoutTheRegis
         script.node(0).computer().process.pause();
         script.node(1).computer().process.pause();
       },
-      [](Script& script) { leave_no_pair_for_a_catalog(script); }};
+      [](Script& script) { withhold(script, Withheld::records); }};
   for (const auto& fail_pool : failures) {
     Script script;
     const PageNo page = script.pages_where(&PageLocation::in_pool).front();
@@ -87,31 +89,34 @@ TEST(RefusedChange, AWriteThatComesAfterThePoolHasFailedIsRefusedWithoutTheRegis
     script.replace_disk(script.host);
     for (size_t i = 0; i < 2; ++i) script.node(i).computer().process.resume();
     script.world.etcd.down = false;
+    withhold(script, Withheld::nothing);
     script.heal_and_read();
   }
 }
 
-TEST(RefusedChange, APromotionThatIsGivenUpCostsNothingThoughTheDiskIsLostNext) {
-  int given_up = 0;
-  for (Duration delay = 0us; delay < kCuts * 100us; delay += 100us) {
+// The page is local once its promotion is committed, whether or not the pool has heard of that.
+TEST(RefusedChange, APromotionThatThePoolMissesUndoesNoLaterWrite) {
+  int written = 0;
+  for (Duration delay = 0us; delay < kCutTime; delay += 100us) {
     Script script(1, 1, "heat");
     const PageNo page = script.pages_where(&PageLocation::in_pool).front();
-    const auto location = [&] {
-      return script.host.shard().location_of(script.vm().model.id(), page);
-    };
     for (const Duration pause : {Duration(3s), delay}) {
       ASSERT_TRUE(script.world.run(script.vm().space()->swap_in(page, Need::read)));
       script.world.run_for(pause);
     }
     script.cut_host_off_both_ways();
     script.world.run_for(2s);
-    if (!location().in_pool()) break;
-    ++given_up;
+    script.host.kill();
+    script.host.start();
+    ASSERT_TRUE(script.host_comes_back());
+    const bool is_written = script.world.run(script.write(page)).has_value();
+    written += is_written;
     script.replace_disk(script.host);
     script.heal_and_read();
-    EXPECT_FALSE(location().is_lost()) << delay.count();
+    EXPECT_EQ(script.host.shard().location_of(script.vm().model.id(), page).is_lost(), is_written);
   }
-  EXPECT_TRUE(given_up > 2 && given_up < kCuts) << "the cuts must span the whole promotion";
+  EXPECT_TRUE(written > 0 && written < kCutTime / 100us)
+      << "the cuts must span the whole promotion";
 }
 
 // The host reaches every node, but a catalog can be stored only within one half. In two of the

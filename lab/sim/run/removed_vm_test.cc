@@ -120,6 +120,8 @@ TEST_F(RemovedVm, ARepairPassesTheRemovalOnToANodeThatTheHostCouldNotReach) {
     if (key.starts_with("vms/") || key.starts_with("owned/")) script.world.etcd.keys[key] = value;
   }
   script.replace_disk(script.host);
+  ASSERT_FALSE(script.host_comes_back());
+  script.replace_disk(script.node(0));
   ASSERT_TRUE(script.host_comes_back()) << script.host.waiting_for();
   EXPECT_EQ(script.host.shard().status().vms_size(), 0);
   script.heal_and_read();
@@ -143,6 +145,8 @@ TEST_F(RemovedVm, ARepairPassesTheRemovalOnToANodeThatSeesNoChange) {
     if (key.starts_with("vms/") || key.starts_with("owned/")) script.world.etcd.keys[key] = value;
   }
   script.replace_disk(script.host);
+  ASSERT_FALSE(script.host_comes_back());
+  script.replace_disk(script.node(0));
   ASSERT_TRUE(script.host_comes_back()) << script.host.waiting_for();
   EXPECT_EQ(script.host.shard().status().vms_size(), 0);
   script.heal_and_read();
@@ -282,7 +286,7 @@ TEST_F(RemovalThatThePoolForgets, TheLatestOfManyStaysRemovedIfThatHappensTwice)
 void forget_a_removal(uint64_t seed, bool restarts) {
   Script script(seed);
   const std::string name = script.vm().model.spec.name();
-  leave_no_pair_for_a_catalog(script);
+  withhold(script, Withheld::catalogs);
   script.host.order_removal(name);
   ASSERT_TRUE(script.world.run_until([&] { return !script.host.is_removing(name); }, 60s));
   if (restarts) {
@@ -294,6 +298,7 @@ void forget_a_removal(uint64_t seed, bool restarts) {
   script.host.lose_power();
   const auto is_tombstone = [](const auto& entry) { return entry.first.starts_with("removed/"); };
   ASSERT_EQ(std::erase_if(script.world.etcd.keys, is_tombstone), 1);
+  withhold(script, Withheld::nothing);
   script.replace_disk(script.host);
   script.heal_and_read();
   EXPECT_EQ(script.host.shard().status().vms_size(), 0);

@@ -36,7 +36,7 @@ struct ReplacedMachine : testing::Test {
 
   // The checker allows no loss of the pages that the replacement has written.
   void expect_refusal() {
-    EXPECT_TRUE(boot_first_machine().starts_with("this machine was replaced"));
+    EXPECT_TRUE(boot_first_machine().contains("--take-over, which gives up every page"));
     script.heal_and_read();
   }
 
@@ -89,94 +89,14 @@ TEST_F(ReplacedMachine, ItRefusesAnEmptyDiskJustAfterEtcdWasEmptied) {
 }
 
 // Only the replacement's own disk can have told etcd.
-TEST_F(ReplacedMachine, TheReplacementTellsAnEmptiedEtcdOfTheFormerMachine) {
+TEST_F(ReplacedMachine, TheReplacementTellsAnEmptiedEtcdOfItself) {
   script.host.kill();
   script.cut_host_off_both_ways();
   script.world.etcd.keys.clear();
   script.host.start();
   script.world.run_for(60s);
-  const auto record = script.world.run(script.cluster.registry.disk(script.host.name()));
-  EXPECT_EQ(record->former_machines_size(), 1);
   first.disk.restore({});
   expect_refusal();
-}
-
-// The pool's manifest is as large as it may be, and the host learns of its machines as it boots.
-struct ManifestFullOfMachines : testing::Test {
-  ManifestFullOfMachines() {
-    spdlog::set_level(spdlog::level::critical);
-    for (Node* node : sim.cluster.nodes()) node->start();
-    sim.heal();
-    Computer& computer = host.computer();
-    const Epoch epoch = make_epoch(
-        computer.rollback_marker.counter.value_or(CommitCounter{}).incarnation, UINT32_MAX);
-    host.kill();
-    computer.boot();
-    pb::Manifest manifest;
-    constexpr uint64_t kMachines = (kMaxManifestBytes + kMaxHostSignatureBytes - 320) / 8;
-    for (uint64_t i = 0; i < kMachines; ++i) manifest.add_machines(100 + i);
-    pb::Request request;
-    request.set_owner(std::to_underlying(host.options().owner));
-    request.set_epoch(std::to_underlying(epoch));
-    *request.mutable_record_ledger()->mutable_manifest() =
-        seal_manifest(host.options().secret, host.options().owner, {epoch, 1}, manifest);
-    sign(computer.signer, *request.mutable_record_ledger()->mutable_manifest());
-    *request.mutable_signature() = sign_epoch(computer.signer, epoch);
-    const auto members = sim.world.run(sim.cluster.registry.pool_members());
-    for (const pb::PoolMember& member : *members) {
-      Peer peer(computer.process, computer.port, node_name(PoolNodeId{member.id()}),
-                member.address());
-      const pb::Reply reply = sim.world.run(peer.call(request, 10s));
-      EXPECT_EQ(decode(reply.ledger_receipt().manifest()), (Serial{epoch, 1}));
-    }
-    computer.lose_power();
-    host.start();
-  }
-
-  bool serves() {
-    return sim.world.run_until([&] { return host.serving(); }, 20s);
-  }
-
-  Simulation sim{1, {.host_nvm_bytes = 16 * kMiB, .pool_nvm_bytes = 32 * kMiB}};
-  Host& host = sim.cluster.hosts.front();
-};
-
-TEST_F(ManifestFullOfMachines, TheHostStillAddsAndRemovesVmsAndReboots) {
-  ASSERT_TRUE(serves());
-  for (int i = 0; i < 8; ++i) sim.cluster.order_vm(host, 16, Activity::rest);
-  sim.heal();
-  sim.fill();
-  host.lose_power();
-  host.start();
-  ASSERT_TRUE(serves()) << host.waiting_for();
-  host.order_removal(host.tenants.begin()->first);
-  sim.heal();
-  sim.read_everything();
-}
-
-TEST_F(ManifestFullOfMachines, AFormerMachineIsRefusedThoughEtcdWasEmptied) {
-  ASSERT_TRUE(serves());
-  sim.cluster.order_vm(host, 16, Activity::rest);
-  sim.heal();
-  sim.fill();
-  sim.heal();
-  ShardOptions options = host.options_for_this_start();
-  options.host_machine.id = MachineId{20'000};
-  host.lose_power();
-  sim.world.etcd.keys.clear();
-  Computer& computer = host.computer();
-  computer.disk.restore({});
-  computer.boot();
-  computer.process.on_halt = [] {};
-  Shard shard(computer.machine(), options, {[](const VmBackends&) {}, [](SwapSpace&) {}});
-  Scope scope;
-  scope.spawn([](Computer& computer, Shard& shard) -> Task<> {
-    co_await computer.process.yield();
-    std::ignore = co_await shard.start();
-  }(computer, shard));
-  sim.world.run_for(20s);
-  EXPECT_TRUE(computer.process.halted().value_or("").starts_with("this machine was replaced"));
-  computer.kill();
 }
 
 }  // namespace

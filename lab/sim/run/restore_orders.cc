@@ -21,7 +21,7 @@ void decide_on_disk(Cluster& cluster, Host& host) {
 
 // If the faults cannot have caused the wait, nobody helps the host, and the run fails.
 bool may_need_order(Cluster& cluster, const std::string& awaited) {
-  if (awaited.contains("could confirm its disk"))
+  if (awaited.contains("could confirm its disk") || awaited.contains("two of its witnesses"))
     return cluster.pool_nodes_lost_since_healing() >= 2;
   if (awaited.contains("lost with the disks"))
     return cluster.pool_nodes_lost_since_healing() + cluster.etcd_may_go_back >= 3;

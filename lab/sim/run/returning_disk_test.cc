@@ -210,7 +210,7 @@ TEST_P(ReturningDisk, HasThePagesThatACompactionHadJustMoved) {
 TEST_P(ReturningDisk, FindsThePagesThatACopyOfItHasMoved) {
   Mistake script(GetParam());
   script.free_most_pool_pages();
-  script.host.kill();
+  script.stop();
   const Image original = script.swap_disk(script.host.computer().disk.durable());
   ASSERT_TRUE(script.host_comes_back());
   ASSERT_TRUE(script.a_pool_page_moves(script.pages_where(&PageLocation::in_pool)));
@@ -294,14 +294,12 @@ TEST_P(ReturningDisk, AnEarlierCopyOfItIsOldThoughAnInterruptedRunNamesIt) {
   script.host.kill();
   computer.rollback_marker.counter = marker;
 
-  computer.etcd.cut_off = true;
   const Image interrupted = script.swap_disk(earlier);
   ASSERT_TRUE(script.host_comes_back());
   ASSERT_TRUE(script.world.run(script.write(page)));
 
   script.reboots = GetParam();
   script.swap_disk(interrupted);
-  computer.etcd.cut_off = false;
   ASSERT_TRUE(script.host_comes_back());
   script.world.run_for(2s);
   script.expect_local_pages_lost(earlier);
@@ -334,11 +332,15 @@ TEST_P(ReturningDisk, HasEveryPageThoughNoMajorityVouchedForTheRecovery) {
   script.world.run_for(30s);
   script.node(1).lose_power();
   script.node(1).start();
-  script.expect_every_page_back(script.serve_on_empty_disk());
+  const Image real = script.swap_disk({});
+  EXPECT_FALSE(script.host_comes_back());
+  script.node(0).start();
+  EXPECT_TRUE(script.host_comes_back());
+  script.expect_every_page_back(real);
 }
 
-// Only pool/0 still knows of the last write, and the recovery goes on without it. So that names an
-// earlier change as the last, to the two nodes that the copy from that time then asks.
+// Only pool/0 still knows of the last write, so neither an empty disk nor the copy starts without
+// it.
 TEST_P(ReturningDisk, AnEarlierCopyOfItWaitsForTheNodeThatTheRecoveryDidNotHear) {
   Mistake script;
   const PageNo page = script.pages_where(&PageLocation::is_local).front();
@@ -359,7 +361,8 @@ TEST_P(ReturningDisk, AnEarlierCopyOfItWaitsForTheNodeThatTheRecoveryDidNotHear)
   script.replace_disk(script.node(1), pool_disk);
   script.world.run_for(5s);
   fabric.mend_all();
-  script.serve_on_empty_disk();
+  script.swap_disk({});
+  EXPECT_FALSE(script.host_comes_back());
   script.world.run_for(2s);
 
   script.reboots = GetParam();
@@ -369,8 +372,6 @@ TEST_P(ReturningDisk, AnEarlierCopyOfItWaitsForTheNodeThatTheRecoveryDidNotHear)
   script.expect_local_pages_lost(earlier);
 }
 
-// A write that is refused has first asked whether etcd can record a counter. The pool copies that
-// counter, also once the host has begun another incarnation.
 TEST_P(ReturningDisk, HasEveryPageThoughThePoolHeardOfTheOtherRunOnlyFromEtcd) {
   Mistake script(GetParam());
   const Image real = script.serve_on_empty_disk();
@@ -382,8 +383,6 @@ TEST_P(ReturningDisk, HasEveryPageThoughThePoolHeardOfTheOtherRunOnlyFromEtcd) {
   ASSERT_FALSE(script.world.run(script.write(script.pages_where(&PageLocation::in_pool).front())));
   script.host.kill();
   script.world.run_for(20s);
-  const auto record = script.world.run(script.cluster.registry.disk(script.host.name()));
-  ASSERT_TRUE(decode(record->counter_for_pool()).is_unchanged());
   script.world.fabric.mend_all();
   script.expect_every_page_back(real);
 }
@@ -459,7 +458,7 @@ TEST(ReturningDiskWithAnUnansweredWrite, TheSimulatedOperatorBringsBackOnlyAnEar
   script.heal_and_read();
 }
 
-TEST(ReturningDiskWithAnUnansweredWrite, ServesOnAnOperatorsOrderAndThenTheCopyWaits) {
+TEST(ReturningDiskWithAnUnansweredWrite, ServesOnAnOperatorsOrderAndThenTheCopyIsOld) {
   DivergedCopies script;
   const Image used_copy = script.swap_disk(script.original);
   script.expect_a_wait();
@@ -467,8 +466,10 @@ TEST(ReturningDiskWithAnUnansweredWrite, ServesOnAnOperatorsOrderAndThenTheCopyW
   ASSERT_TRUE(script.host_comes_back());
   EXPECT_THAT(script.pages_where(&PageLocation::is_lost), testing::IsEmpty());
   EXPECT_THAT(script.pages_where(&PageLocation::is_stored), testing::Contains(script.page));
+
   script.swap_disk(used_copy);
-  script.expect_a_wait();
+  ASSERT_TRUE(script.host_comes_back());
+  EXPECT_THAT(script.pages_where(&PageLocation::is_lost), testing::Contains(script.page));
 }
 
 // Only etcd knows of the write, and falls silent once it has said so. Nothing else would stop the
@@ -517,6 +518,7 @@ struct UnansweredWrite : Mistake {
     world.fabric.mend_all();
     host.computer().etcd.cut_off = false;
   }
+  Version version_of(PageNo page) { return read(page).value_or(SwappedIn{}).version; }
   Result<SwappedIn> read(PageNo page) { return world.run(vm().space()->swap_in(page, Need::read)); }
 };
 
@@ -634,9 +636,9 @@ TEST(ReturningDiskWithAnUnansweredWrite, UndoesNoFreeThoughBothStartsAreRestarts
   script.expect_every_page_back(used_copy);
 }
 
-// The same with the first write since a recovery. A stand-in that has only restarted records
-// nothing as shown, so its counter must do.
-TEST(ReturningDiskWithAnUnansweredWrite, WaitsForACopyOfARecoveredDiskThatHasOnlyRestarted) {
+// The same with the first write since a recovery. The original then takes the page from the
+// catalog.
+TEST(ReturningDiskWithAnUnansweredWrite, GivesItUpForACopyOfARecoveredDiskThatHasOnlyRestarted) {
   UnansweredWrite script;
   script.reboots = false;
   script.replace_disk(script.host);
@@ -654,11 +656,12 @@ TEST(ReturningDiskWithAnUnansweredWrite, WaitsForACopyOfARecoveredDiskThatHasOnl
   script.mend();
   const Image original = script.swap_disk(copy);
   ASSERT_TRUE(script.host_comes_back());
-  ASSERT_TRUE(script.read(page));
+  const Version shown = script.version_of(page);
+  ASSERT_NE(shown, Version::none);
 
   script.swap_disk(original);
-  EXPECT_FALSE(script.host_comes_back());
-  EXPECT_THAT(script.host.waiting_for(), testing::HasSubstr("with other last writes"));
+  ASSERT_TRUE(script.host_comes_back());
+  EXPECT_EQ(script.version_of(page), shown);
 }
 
 // A stand-in shows nothing of a write that was under way before its recovery.
@@ -679,12 +682,13 @@ TEST(ReturningDiskWithAnUnansweredWrite, DoesNotWaitForAStandInThatHasRebooted) 
     ASSERT_TRUE(script.host_comes_back());
     script.swap_disk(real);
     ASSERT_TRUE(script.host_comes_back()) << script.host.waiting_for();
-    EXPECT_THAT(script.pages_where(&PageLocation::is_local), testing::Not(testing::IsEmpty()));
+    EXPECT_EQ(script.pages_where(&PageLocation::is_local).empty(), was_recovered);
+    script.read_everything();
   }
 }
 
 // What the copy has shown outlasts a restore of etcd, and a run on an empty disk with a reboot.
-TEST(ReturningDiskWithAnUnansweredWrite, WaitsForACopyOfARecoveredDiskAfterAnotherStandIn) {
+TEST(ReturningDiskWithAnUnansweredWrite, GivesItUpForACopyOfARecoveredDiskAfterAnotherRecovery) {
   UnansweredWrite script;
   script.replace_disk(script.host);
   ASSERT_TRUE(script.host_comes_back());
@@ -704,15 +708,14 @@ TEST(ReturningDiskWithAnUnansweredWrite, WaitsForACopyOfARecoveredDiskAfterAnoth
   script.host.lose_power();
   script.world.etcd.keys = backup;
   script.swap_disk(original);
-  ASSERT_FALSE(script.host_comes_back());
-  ASSERT_TRUE(script.host.shard().override_start(pb::TRUST_DISK));
   ASSERT_TRUE(script.host_comes_back());
+  EXPECT_THAT(script.pages_where(&PageLocation::is_local), testing::IsEmpty());
   script.host.lose_power();
   script.heal_and_read();
 }
 
 // The copy's first reboot is cut short at any moment. It must not come to wait for itself, and the
-// original must wait for it.
+// original must wait for it, or give up its write.
 TEST(ReturningDiskWithAnUnansweredWrite, OnlyTheOriginalWaitsWheneverARebootOfTheCopyEnds) {
   for (const bool was_recovered : {false, true}) {
     for (Duration time = 500us; time < 300ms; time *= 2) {
@@ -738,7 +741,12 @@ TEST(ReturningDiskWithAnUnansweredWrite, OnlyTheOriginalWaitsWheneverARebootOfTh
 
       const Image used_copy = script.swap_disk(original);
       script.world.run_for(2s);
-      EXPECT_THAT(script.host.waiting_for(), testing::HasSubstr("with other last writes"));
+      if (was_recovered) {
+        ASSERT_TRUE(script.host.serving());
+        EXPECT_THAT(script.pages_where(&PageLocation::is_local), testing::IsEmpty());
+      } else {
+        EXPECT_THAT(script.host.waiting_for(), testing::HasSubstr("with other last writes"));
+      }
       script.swap_disk(used_copy);
       ASSERT_TRUE(script.host_comes_back()) << script.host.waiting_for();
       EXPECT_EQ(script.pages_where(&PageLocation::is_lost), lost);
@@ -868,7 +876,7 @@ TEST(ReturningDiskAfterAMove, IsOldIfTheFirstMachineTookAWriteDuringTheRecovery)
 
   const Image earlier = script.swap_disk({});
   Computer& second = script.host.computer();
-  while (!second.rollback_marker.counter) script.world.run_for(1us);
+  while (!script.host.waiting_for().contains("to record its start")) script.world.run_for(1us);
   second.process.pause();
   ASSERT_TRUE(script.world.run(space->free({page, 1}, kNever)));
   const CommitCounter written = first.rollback_marker.counter.value_or(CommitCounter{});
@@ -876,8 +884,7 @@ TEST(ReturningDiskAfterAMove, IsOldIfTheFirstMachineTookAWriteDuringTheRecovery)
   second.process.resume();
   ASSERT_TRUE(script.host_comes_back());
   script.world.run_for(3s);
-  const auto record = script.world.run(script.cluster.registry.disk(script.host.name()));
-  EXPECT_EQ(counter_in(*record).last_change(), written);
+  EXPECT_EQ(second.rollback_marker.counter.value_or(CommitCounter{}).last_change(), written);
   script.expect_local_pages_lost(earlier);
 }
 

@@ -10,18 +10,18 @@
 
 namespace tierswap::sim {
 
-// Of three pool nodes, the host then reaches two, and can read every segment. But those two have
-// replaced each other as partners, so they take no catalog until the links are mended.
-inline void leave_no_pair_for_a_catalog(Simulation& sim) {
-  const auto part = [&](Node& one, Node& other) {
-    sim.world.fabric.cut(one.computer().port, other.computer().port);
-    sim.world.fabric.cut(other.computer().port, one.computer().port);
-  };
-  const std::vector<PoolServer*> pool = sim.cluster.pool();
-  part(*pool[0], *pool[1]);
-  sim.world.run_for(15s);
-  for (Node* other : sim.cluster.nodes()) {
-    if (other != pool[2]) part(*pool[2], *other);
+enum class Withheld : uint8_t { nothing, catalogs, records };
+
+// The hosts can then read every segment, but these parts of their ledgers do not arrive.
+inline void withhold(Simulation& sim, Withheld what) {
+  for (Host& host : sim.cluster.hosts) {
+    host.computer().port.tamper = [what](bool is_reply, Bytes& message) {
+      pb::Request request;
+      if (is_reply || !request.ParseFromString(message) || !request.has_record_ledger()) return;
+      if (what == Withheld::catalogs) request.mutable_record_ledger()->clear_catalog();
+      if (what == Withheld::records) request.mutable_ping();
+      message = request.SerializeAsString();
+    };
   }
 }
 

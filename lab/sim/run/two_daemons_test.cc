@@ -48,6 +48,7 @@ struct TwoMachines : Script {
   }
   void expect_second_to_show_a_free_by_first() {
     const bool is_freed = world.run(space->free({page, 1}, first.process.now() + 5s)).has_value();
+    cluster.note_lost_disk(host);
     host.computer().process.resume();
     if (!is_freed || !host_comes_back()) return;
     const Result<SwappedIn> read = world.run(vm().space()->swap_in(page, Need::read));
@@ -308,9 +309,9 @@ TEST(TwoDaemons, NorIfBothHaveBeenIssuedOneIncarnation) {
     const Etcd::Keys backup = script.world.etcd.keys;
     for (PoolServer* server : script.cluster.pool()) server->computer().etcd.cut_off = true;
     script.host.start();
-    while (!script.host.computer().rollback_marker.counter) script.world.run_for(1us);
+    while (!script.host.waiting_for().contains("to record its start")) script.world.run_for(1us);
     script.cut_host_off_both_ways();
-    while (!script.host.waiting_for().contains("to fence")) script.world.run_for(100us);
+    script.world.run_for(100ms);
     script.host.computer().process.pause();
     script.world.etcd.restore(backup);
     script.start_first_and_trust_its_disk();

@@ -12,11 +12,9 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 struct UnusableEvidenceTest : testing::Test, Script {
-  // As if another build had signed more of its fields.
   void spoil_signature() {
-    ASSERT_TRUE(world.run(cluster.registry.update_disk(host.name(), [](pb::DiskRecord& record) {
-      record.mutable_signature()->mutable_digest()->front() ^= 1;
-    })));
+    ASSERT_TRUE(world.run(cluster.registry.update_disk(
+        host.name(), [](pb::DiskRecord& record) { record.mutable_ledger_tag()->front() ^= 1; })));
   }
   std::string& record() { return world.etcd.keys.at("disks/host/0"); }
   auto reasons() { return host.shard().status().unusable_evidence(); }
@@ -108,25 +106,18 @@ TEST_F(UnusableEvidenceTest, APoolNodeSaysWhichRecordItWaitsFor) {
 
 TEST_F(UnusableEvidenceTest, ARecoveryCountsNoPoolNodeWhoseAnswerItCannotVerifyInFull) {
   const auto spoil = [](auto& statement) { statement.mutable_signature()->set_digest("other"); };
-  const std::array<std::function<void(pb::Reply&)>, 4> changes = {
-      [&](pb::Reply& reply) {
-        if (reply.has_ledger_copy()) spoil(*reply.mutable_ledger_copy()->mutable_manifest());
-      },
-      [&](pb::Reply& reply) {
-        if (reply.has_ledger_copy()) spoil(*reply.mutable_ledger_copy()->add_legacy_counters());
-      },
-      [&](pb::Reply& reply) {
-        if (reply.has_ledger_copy())
-          spoil(*reply.mutable_ledger_copy()->mutable_catalog()->mutable_catalog());
-      },
-      [&](pb::Reply& reply) {
-        if (reply.has_ledger_copy()) reply.mutable_ledger_copy()->mutable_head()->set_tag("other");
-      },
+  const std::array<std::function<void(pb::LedgerCopy&)>, 4> changes = {
+      [&](pb::LedgerCopy& copy) { spoil(*copy.mutable_manifest()); },
+      [&](pb::LedgerCopy& copy) { spoil(*copy.mutable_catalog()->mutable_catalog()); },
+      [](pb::LedgerCopy& copy) { copy.mutable_head()->set_tag("other"); },
+      [](pb::LedgerCopy& copy) { copy.mutable_fence()->set_epoch(UINT64_MAX); },
   };
   for (const auto& change : changes) {
-    change_answers(change);
+    change_answers([&](pb::Reply& reply) {
+      if (reply.has_ledger_copy()) change(*reply.mutable_ledger_copy());
+    });
     replace_disk(host);
-    expect_to_wait_for("pool/1's copy of this host's");
+    expect_to_wait_for("pool/1 shows a record whose signature");
     change_answers([](pb::Reply&) {});
     expect_to_go_on();
   }

@@ -47,6 +47,7 @@ struct Scene : Evidence {
     *head.mutable_counter() = encode(counter);
     *head.mutable_catalog() = *head.mutable_catalog_floor() = encode(Serial{epoch, 1});
     head.mutable_witness_set();
+    head.set_boot(1);
     head.set_is_open_ended(is_open_ended);
     return head;
   }
@@ -128,6 +129,24 @@ TEST(Verdict, ARollbackMarkerSparesARestartEveryOtherNode) {
        restart().with([](Scene& it) { it.disk.state.set_is_starting(true); }), reboot},
       {"another start has fenced a node",
        restart().on({4}, [](auto& it) { it.fence = make_epoch(3, 1); }), reboot},
+  });
+}
+
+TEST(Verdict, ADiskThatWentBackWithItsMarkerIsOldThoughItHasPassedTheLostChange) {
+  const auto passed = [] {
+    return Scene().disk_at({2, 120}).marker_at({2, 120}).with([](Scene& it) {
+      it.disk.state.set_boot(2);
+      *it.disk.state.add_runs() = encode(Serial{make_epoch(2, 1), 95});
+    });
+  };
+  const auto has_its_head = [](auto& it) {
+    (it.head = Scene::head({2, 120}))
+        .mutable_number()
+        ->set_epoch(std::to_underlying(make_epoch(2, 2)));
+  };
+  check({
+      {"it has told nobody", passed(), recover},
+      {"it has told a witness", passed().on({0}, has_its_head), recover, {}, Doubt::mixed},
   });
 }
 

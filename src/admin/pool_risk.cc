@@ -10,7 +10,7 @@
 namespace tierswap {
 namespace {
 
-bool has_current_figure(const pb::ShardStatus& shard, const Survey& survey) {
+bool has_current_figure(const pb::ShardStatus& shard, const RiskSurvey& survey) {
   const auto is_silent = [&](uint32_t id) {
     return !survey.replies.contains(node_name(PoolNodeId{id}));
   };
@@ -24,14 +24,14 @@ bool has_current_figure(const pb::ShardStatus& shard, const Survey& survey) {
 
 }  // namespace
 
-bool awaits_inventory(const Survey& survey) {
+bool awaits_inventory(const RiskSurvey& survey) {
   return std::ranges::any_of(survey.replies, [&](const auto& entry) {
     const pb::ShardStatus& shard = entry.second.host_status().shard();
     return shard.has_inventory_age_ms() && !has_current_figure(shard, survey);
   });
 }
 
-std::vector<std::string> describe_risk(const std::string& node, const Survey& survey) {
+std::vector<std::string> describe_risk(const std::string& node, const RiskSurvey& survey) {
   uint64_t single_copy_bytes = 0;
   std::vector<std::string> exposed;
   std::vector<std::string> unsound;  // Hosts count their copies, whether or not those can be read.

@@ -10,7 +10,7 @@
 namespace tierswap {
 
 // One round of status requests, to every host and pool node.
-struct Survey {
+struct RiskSurvey {
   std::map<std::string, pb::Reply> replies;  // Of the nodes that answered, by their names.
   std::set<std::string> silent;              // All others.
   std::set<std::string> starting;            // Of those, the ones that say only that.
@@ -19,9 +19,9 @@ struct Survey {
 
 // Pool nodes move segments without telling their hosts. So a host's figure counts only once it has
 // taken an inventory of the nodes that still run. This says whether one is yet to do so.
-bool awaits_inventory(const Survey& survey);
+bool awaits_inventory(const RiskSurvey& survey);
 
 // Sentences for the operator.
-std::vector<std::string> describe_risk(const std::string& node, const Survey& survey);
+std::vector<std::string> describe_risk(const std::string& node, const RiskSurvey& survey);
 
 }  // namespace tierswap

@@ -221,7 +221,7 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
     if (host_named(name) && !roster.retired.contains(name)) nodes->try_emplace(name, address);
   }
   nodes->insert(pool.begin(), pool.end());
-  const Survey survey = co_await survey_for(node, *nodes);
+  const RiskSurvey survey = co_await survey_for(node, *nodes);
   if (const Result<> known = check_release(node); !known) co_return fail(known);
   if (survey.starting.contains(node)) {
     co_return fail(Code::conflict,
@@ -259,12 +259,12 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
 }
 
 // If the node is silent, it is repeated until the hosts can tell what the others hold.
-Task<Survey> Removal::survey_for(std::string node, Addresses nodes) {
+Task<RiskSurvey> Removal::survey_for(std::string node, Addresses nodes) {
   std::vector<std::string> silent_in_pool;
   Time steady_since = loop_.now();
   for (Retry retry(loop_, tuning::kRemovalInventoryRetry);; co_await retry.wait()) {
     const Time asked_at = loop_.now();
-    Survey survey;
+    RiskSurvey survey;
     survey.replies = co_await ask_all(nodes, status_request(), &survey.starting);
     std::vector<std::string> silent = silent_among(nodes, survey.replies);
     survey.silent = {silent.begin(), silent.end()};

@@ -52,7 +52,7 @@ class Removal {
   Task<Result<Report>> check_host(RemovalOrder order, Addresses pool);
   Task<Result<Report>> check_pool_node(RemovalOrder order, Roster roster, Addresses pool,
                                        std::optional<Registry::Check>& check);
-  Task<Survey> survey_for(std::string node, Addresses nodes);
+  Task<RiskSurvey> survey_for(std::string node, Addresses nodes);
   Task<Result<>> check_second_copies(RemovalOrder order, Addresses pool);
   Task<Result<>> verify_second_copies(RemovalOrder order, std::string address);
   Task<Result<bool>> has_drained_unrecorded(RemovalOrder order, Addresses pool);

@@ -56,38 +56,34 @@ class OnePoolKey(unittest.TestCase):
         with NbdClient(self.uri) as disk:
             self.assertEqual(disk.write(0, self.contents), 0)
         self.host = self.cluster.nodes["host/0"]["pid"]
-        self.incarnation = b""
 
     def send(self, number, request):
-        """A node turns away an earlier incarnation of pool/0, but names the present one."""
         config = self.cluster.config("pool/0")
         context = ssl.create_default_context(cafile=config.with_name("ca.crt"))
         context.check_hostname = False
         context.load_cert_chain(config.with_suffix(".crt"), config.with_suffix(".key"))
         context.set_alpn_protocols(["tierswap/6"])
         address = self.cluster.nodes[f"pool/{number}"]["addresses"][0].split(":")
-        message = field(1, 1) + field(6, field(110, self.incarnation)) + request
+        message = field(1, 1) + request
         with context.wrap_socket(socket.create_connection(address, RECOVERY_S)) as line, line.makefile("rb") as replies:
             line.sendall(struct.pack(">I", len(message)) + message)
             reply = fields(b"")
             while reply[1] != [1]:  # A long request is acknowledged while it arrives.
                 reply = fields(replies.read(struct.unpack(">I", replies.read(4))[0]))
-        if not reply[111]:
-            return reply
-        self.incarnation = fields(reply[111][0])[111][0]
-        return self.send(number, request)
+        return reply
 
     def catalog(self):
         """The longest of host/0's catalogs that the two other nodes have."""
         def fetch():
-            updates = [update for number in (1, 2) for update in self.send(number, field(23, b""))[23]]
+            updates = [update for number in (1, 2) for copy in self.send(number, field(761, field(1, b"")))[761] for update in fields(copy)[3]]
             return max((catalog for update in updates for catalog in fields(update)[2] if fields(catalog)[2]), key=len, default=None)
         wait_until(fetch, "a catalog that lists a segment")
         return fetch()
 
     def hand_over(self, catalog):
         for number in 1, 2:
-            self.send(number, field(24, field(1, field(2, catalog)) + field(2, number)))
+            reply = self.send(number, field(760, field(1, field(1, HIGH_SERIAL)) + field(2, field(2, catalog))))
+            self.assertIn(b"takes no such request", reply[3][0])
 
     def assert_host_unharmed(self):
         with NbdClient(self.uri) as disk:

@@ -263,11 +263,7 @@ Task<pb::Reply> PoolLinks::call_pair(Link primary, Link partner, pb::Request req
                                      Duration timeout) {
   request.set_owner(std::to_underlying(owner_));
   request.set_epoch(std::to_underlying(epoch_));
-  if (request.has_put_catalog()) {
-    sign(signer(), request);
-  } else {
-    request = co_await signed_on_worker(machine_, std::move(request));
-  }
+  request = co_await signed_on_worker(machine_, std::move(request));
   const pb::HostSignature signature = request.signature();
   Scope watch;
   watch.spawn(ping_loop(partner));

@@ -9,7 +9,6 @@
 #include <filesystem>
 #include <ranges>
 
-#include "base/experiment.h"
 #include "host/pager/tuning.h"
 #include "io/linux/cores.h"
 
@@ -114,14 +113,13 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
   if (turn_taking_ >= tuning::kMaxTurnTakingToFollow) return;
   core_to_follow_ = core;
   if (!is_real_time_) return;
-  const bool brings = experiment::has('h') && faulting.is_guests;
-  if (!brings && core != ::sched_getcpu()) {
+  if (core != ::sched_getcpu()) {
     // A real-time thread may have driven both threads from that core since it was looked up.
     if (faulting.seen_at < began) threads_.at(thread).seen_at = {};
     if (look_up(thread).core == core) move_to(core);
   }
   own_core_ = ::sched_getcpu();
-  if ((brings || core == own_core_) && faulting.is_guests) awaited_ = page;
+  if (core == own_core_ && faulting.is_guests) awaited_ = page;
 }
 
 CoreHandoff::Binding::Binding(PageRange pages) {

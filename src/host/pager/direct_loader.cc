@@ -2,7 +2,6 @@
 
 #include "base/rare_path.h"
 #include "host/pager/page_versions.h"
-#include "base/experiment.h"
 #include "host/pager/tuning.h"
 
 namespace tierswap {
@@ -42,7 +41,6 @@ void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
     } else if (batch.copies.empty()) {
       memory_.stamp(FaultStep::prefetch);
     }
-    const std::scoped_lock lock(prefetcher_mutex_);
     if (is_hole) used += prefetcher_->on_miss(fault.page, prefetch_price_.get(), wanted);
   }
   std::erase_if(wanted, [this](PageNo page) { return !may_prefetch(page); });
@@ -55,12 +53,9 @@ void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
   // The pool's answers are on their way while the other pages are loaded.
   std::vector<PoolRead> pool_reads = ask_pool(batch);
   prefetch(wanted, batch);
-  std::optional<PageNo> early;
-  if (experiment::has('e') && !batch.copies.empty() && batch.needs[0] != Need::prefetch) early = batch.copies[0].page;
-  auto hand_off = [this, early, prepare = std::move(prepare)]() mutable {
+  auto hand_off = [this, prepare = std::move(prepare)]() mutable {
     memory_.stamp(FaultStep::handoff);
     prepare();
-    if (early) memory_.wake({*early, 1});
     memory_.stamp(FaultStep::handoff_ended);
   };
   load(std::move(batch), std::move(hand_off), [] {});
@@ -224,7 +219,6 @@ void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& repor
   // Faults come first in a batch.
   const bool serves_fault = !readable.empty() && batch.needs[readable[0]] != Need::prefetch;
   if (serves_fault) memory_.stamp(FaultStep::unpack);
-  if (serves_fault && experiment::has('u')) memory_.wake({batch.copies[readable[0]].page, 1});
   std::ranges::sort(readable, {}, [&](size_t i) { return batch.copies[i].page; });
   const auto bytes = std::make_unique_for_overwrite<char[]>(readable.size() * kPageSize);
   const auto page_at = [&](size_t at) {

@@ -67,7 +67,6 @@ class DirectLoader final : public GuestMemory::Observer {
   Inbox& inbox_;
   PrefetchPrice& prefetch_price_;
   DeletedOnWorker<Prefetcher> prefetcher_;  // Only the fault thread uses it.
-  std::mutex prefetcher_mutex_;
   std::atomic<bool> is_overloaded_ = false;
   std::atomic<int64_t> low_watermark_ = 0;
   std::atomic<int64_t> reserved_frames_ = 0;  // For faults: prefetches leave them vacant.

@@ -9,12 +9,11 @@
 
 #include "attach/userfaultfd.h"
 #include "host/pager/core_handoff.h"
-#include "host/pager/fault_poller.h"
 #include "io/guest_memory.h"
 
 namespace tierswap {
 
-class FaultThread final : FaultPoller::Guest {
+class FaultThread {
  public:
   // Called on the thread, which then ends, if the guest has misused its userfaultfd.
   using OnError = std::function<void(const Error&)>;
@@ -22,16 +21,13 @@ class FaultThread final : FaultPoller::Guest {
   // Throws std::system_error at a limit on threads or on open files.
   FaultThread(const Userfaultfd& faults, CoreHandoff handoff, GuestMemory::Observer& observer,
               OnError on_error);
-  ~FaultThread() override;  // Waits for the thread to end.
+  ~FaultThread();  // Waits for the thread to end.
 
  private:
   using Waits = std::array<pollfd, 2>;
 
-  void serve_polled() override;
-  void wake_own_thread() override;
-  void set_polled(bool is_polled) override;
   Result<> run();
-  uint32_t await();
+  void await(Waits& waits);
   Result<> serve(std::span<const uffd_msg> events);
 
   const Userfaultfd& faults_;
@@ -39,9 +35,6 @@ class FaultThread final : FaultPoller::Guest {
   GuestMemory::Observer& observer_;
   Duration last_wait_ = Duration::max();
   Fd closing_;  // An eventfd that tells the thread to end.
-  Fd epoll_;
-  std::atomic<bool> is_closing_ = false;
-  std::shared_ptr<FaultPoller> poller_ = FaultPoller::of_this_process();
   std::jthread thread_;
 };
 

@@ -1,13 +1,8 @@
 #include "host/pager/core_handoff.h"
 
-#include <fcntl.h>
-#include <fmt/format.h>
 #include <unistd.h>
 
-#include <charconv>
 #include <cmath>
-#include <filesystem>
-#include <ranges>
 
 #include "host/pager/tuning.h"
 #include "io/linux/cores.h"
@@ -27,23 +22,6 @@ bool includes(const cpu_set_t& all, const cpu_set_t& some) {
   cpu_set_t both{};
   CPU_AND(&both, &all, &some);
   return CPU_EQUAL(&both, &some);
-}
-
-// By its number in proc(5). The second field is a name that may hold anything but ends in ')'.
-int64_t stat_field(std::string_view stat, int number) {
-  auto fields =
-      stat.substr(stat.rfind(')') + 1) | std::views::split(' ') | std::views::drop(number - 2);
-  int64_t value = -1;
-  if (fields.begin() == fields.end()) return value;
-  const std::string_view field(*fields.begin());
-  std::from_chars(field.data(), field.data() + field.size(), value);
-  return value;
-}
-
-int64_t stat_field(const Fd& stat, int number) {
-  std::array<char, 1024> buffer;
-  const ssize_t length = ::pread(stat.get(), buffer.data(), buffer.size(), 0);
-  return stat_field({buffer.data(), static_cast<size_t>(std::max<ssize_t>(length, 0))}, number);
 }
 
 Duration time_since_boot() {
@@ -79,47 +57,46 @@ void CoreHandoff::start() {
 // The thread has run while it was bound, so the threads that have been started since may have
 // inherited that. One of those may start another during the first round.
 void CoreHandoff::release_after_crash() {
-  constexpr int kStartTimeField = 22;
   const Pinned left = pinned_;
   if (left.thread <= 0) return;
-  if (open_stat(left.thread)) restore(left.thread, left);
-  const int64_t bound_at = left.since_boot / (Duration(1s) / ::sysconf(_SC_CLK_TCK));
-  const std::string tasks = fmt::format("/proc/self/fd/{}/task", process_.get());
   for (int round = 0; round < 2; ++round) {
-    std::error_code error;
-    for (std::filesystem::directory_iterator task(tasks, error);
-         !error && task != std::filesystem::directory_iterator(); task.increment(error)) {
-      const std::string name = task->path().filename();
-      pid_t thread = 0;
-      std::from_chars(name.data(), name.data() + name.size(), thread);
-      const Fd stat = open_stat(thread);
-      if (stat && stat_field(stat, kStartTimeField) >= bound_at) restore(thread, left);
+    for (const pid_t thread : threads_of(process_)) {
+      const auto stat = ThreadStat::read(ThreadStat::open(process_, thread));
+      if (stat && (thread == left.thread || stat->began_after(left.since_boot)))
+        restore(thread, left);
     }
   }
   pinned_.thread = 0;
 }
 
 void CoreHandoff::begin(pid_t thread, PageNo page) {
-  core_to_follow_ = kNoCore;
+  can_follow_ = false;
   if (!is_permitted_ || !may_be_real_time_) return;
   const Time began = std::chrono::steady_clock::now();
-  const FaultingThread& faulting = look_up(thread);
-  const int core = faulting.core;
-  const bool is_other_thread = std::exchange(last_thread_, thread) != thread;
+  const auto [core, waiter] = look_up(thread, began - tuning::kCoreCheckInterval);
+  const bool is_other_thread = std::exchange(last_thread_, waiter) != waiter || waiter == 0;
   const bool is_other_core = std::exchange(last_core_, core) != core;
   turn_taking_ =
       std::lerp(turn_taking_, is_other_thread && is_other_core ? 1 : 0, tuning::kTurnTakingWeight);
-  if (core == kNoCore || !CPU_ISSET(core, &allowed_)) return;
-  if (turn_taking_ >= tuning::kMaxTurnTakingToFollow) return;
-  core_to_follow_ = core;
+  if (!core || turn_taking_ >= tuning::kMaxTurnTakingToFollow) return;
+  can_follow_ = true;
   if (!is_real_time_) return;
-  if (core != ::sched_getcpu()) {
-    // A real-time thread may have driven both threads from that core since it was looked up.
-    if (faulting.seen_at < began) threads_.at(thread).seen_at = {};
-    if (look_up(thread).core == core) move_to(core);
+  // A real-time thread may have driven both threads from that core since it was looked up.
+  if (core != ::sched_getcpu() && threads_.locate(thread, began).core == core) {
+    threads_.note_surprise(waiter);
+    move_to(*core);
   }
+  migrations_ = 0;
+  if (waiter != 0) threads_.watch(waiter);
   own_core_ = ::sched_getcpu();
-  if (core == own_core_ && faulting.is_guests) awaited_ = page;
+  if (core == own_core_ && waiter == thread) awaited_ = page;
+}
+
+void CoreHandoff::on_migrated(pid_t thread) {
+  const std::optional<int> core = look_up(thread, std::chrono::steady_clock::now()).core;
+  const bool follows = core && can_follow_ && is_real_time_;
+  if (follows && core != ::sched_getcpu()) move_to(*core);
+  if (!follows || ++migrations_ >= tuning::kMaxMigrationsFollowed) threads_.stop_watching();
 }
 
 CoreHandoff::Binding::Binding(PageRange pages) {
@@ -190,45 +167,18 @@ void CoreHandoff::release() {
   set_own_priority(kUsualPriority);
 }
 
-Fd CoreHandoff::open_stat(pid_t thread) const {
-  const std::string path = fmt::format("task/{}/stat", thread);
-  return Fd(::openat(process_.get(), path.c_str(), O_RDONLY | O_CLOEXEC));
-}
-
-// KVM leaves most faults to a worker of the kernel, which runs on the virtual processor's core. A
-// real-time thread counts as having no core, since it could keep this thread from running there.
-const CoreHandoff::FaultingThread& CoreHandoff::look_up(pid_t thread) {
-  constexpr int kFlagsField = 9;
-  constexpr int kKernelThreadFlag = 0x00200000;
-  constexpr int kProcessorField = 39;
-  constexpr int kRealTimePriorityField = 40;
-  if (threads_.size() >= tuning::kMaxFollowedThreads && !threads_.contains(thread)) {
-    threads_.erase(std::ranges::min_element(
-        threads_, {}, [](const auto& known) { return known.second.seen_at; }));
-  }
-  FaultingThread& known = threads_[thread];
-  const Time now = std::chrono::steady_clock::now();
-  if (now < known.seen_at + tuning::kCoreCheckInterval) return known;
-  if (!known.stat) {
-    known.stat = open_stat(thread);
-    known.is_guests = bool(known.stat);
-  }
-  if (!known.stat) {
-    known.stat = Fd(::open(fmt::format("/proc/{}/stat", thread).c_str(), O_RDONLY | O_CLOEXEC));
-  }
-  std::array<char, 1024> buffer;
-  const ssize_t length = ::pread(known.stat.get(), buffer.data(), buffer.size(), 0);
-  const std::string_view stat(buffer.data(), std::max<ssize_t>(length, 0));
-  const bool is_relevant =
-      known.is_guests || (stat_field(stat, kFlagsField) & kKernelThreadFlag) != 0;
-  known.seen_at = now;
-  known.core = is_relevant && stat_field(stat, kRealTimePriorityField) == 0
-                   ? static_cast<int>(stat_field(stat, kProcessorField))
-                   : kNoCore;
+// A thread that is not to be followed counts as having no core. A real-time thread is one, since it
+// could keep this thread from running there.
+FaultingThreads::Place CoreHandoff::look_up(pid_t thread, Time since) {
+  const FaultingThreads::Place place = threads_.locate(thread, since);
+  if (!place.core || !CPU_ISSET(*place.core, &allowed_)) return {};
+  if (place.thread == 0) return place;
+  sched_param priority{};
   cpu_set_t affinity{};
-  ::sched_getaffinity(thread, sizeof affinity, &affinity);
-  if (known.core != kNoCore && !may_bind(affinity, known.core)) known.core = kNoCore;
-  return known;
+  ::sched_getparam(place.thread, &priority);
+  ::sched_getaffinity(place.thread, sizeof affinity, &affinity);
+  if (priority.sched_priority != 0 || !may_bind(affinity, *place.core)) return {};
+  return place;
 }
 
 // The daemon's main thread has the affinity that the operator gave the daemon.

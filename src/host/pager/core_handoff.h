@@ -5,6 +5,9 @@
 // it is until another one wants that core. It does not stay bound, since it could then not get out
 // of such a thread's way. It binds the guest's thread there for the one system call that wakes it.
 //
+// A thread that sleeps often wakes on another core. Where the kernel reports that, the fault thread
+// goes along at once, so that it is already asleep there when the next fault comes.
+//
 // The guest's thread must never run while it is bound, since a thread that it started would stay
 // so. Before that call its page is missing, and afterwards the fault thread holds the core, and
 // waits for nothing until it has released it. For that time it rises one step above its usual,
@@ -21,12 +24,11 @@
 
 #include <sched.h>
 
-#include <map>
 #include <optional>
 
 #include "base/ids.h"
 #include "base/units.h"
-#include "io/linux/fd.h"
+#include "host/pager/faulting_threads.h"
 
 namespace tierswap {
 
@@ -51,30 +53,26 @@ class CoreHandoff {
   };
 
   // `process` is the guest's folder in /proc.
-  CoreHandoff(const Fd& process, Pinned& pinned) : process_(process), pinned_(pinned) {}
+  CoreHandoff(const Fd& process, Pinned& pinned) : process_(process), pinned_(pinned), threads_(process) {}
 
   void start();
   // Call these around the work for a fault of that thread on that page.
   void begin(pid_t thread, PageNo page);
   void end();
 
+  // That epoll instance will report the id of a thread, as `data.u32`, for which one of the next
+  // two is due: the second if it reports a hang-up.
+  void report_migrations_to(const Fd& epoll) { threads_.report_migrations_to(epoll); }
+  void on_migrated(pid_t thread);
+  void on_ended(pid_t thread) { threads_.forget(thread); }
+
   // False if faults come from several cores in turn, or from one that the daemon cannot use.
-  bool can_follow() const { return core_to_follow_ != kNoCore; }
+  bool can_follow() const { return can_follow_; }
   // The thread has no priority while it polls.
   void set_polling(bool is_polling);
 
  private:
-  static constexpr int kNoCore = -1;
-
-  struct FaultingThread {
-    Fd stat;  // Its file in /proc.
-    bool is_guests = false;
-    int core = kNoCore;
-    Time seen_at{};
-  };
-
-  Fd open_stat(pid_t thread) const;
-  const FaultingThread& look_up(pid_t thread);
+  FaultingThreads::Place look_up(pid_t thread, Time since);
   bool may_bind(const cpu_set_t& affinity, int core) const;
   void bind(pid_t thread);
   void release();
@@ -85,13 +83,14 @@ class CoreHandoff {
 
   const Fd& process_;
   Pinned& pinned_;
-  std::map<pid_t, FaultingThread> threads_;
+  FaultingThreads threads_;
   cpu_set_t allowed_{};     // The daemon's cores.
-  int own_core_ = kNoCore;  // Where the present fault is served.
-  int core_to_follow_ = kNoCore;
+  int own_core_ = 0;  // Where the present fault is served.
+  bool can_follow_ = false;
+  uint32_t migrations_ = 0;  // Since the last fault.
   pid_t last_thread_ = 0;
   std::optional<PageNo> awaited_;  // By that thread, if it is to be bound.
-  int last_core_ = kNoCore;
+  std::optional<int> last_core_;
   double turn_taking_ = 0;  // The share of faults whose thread and core differ from the last one's.
   // What `pinned_` should hold. The guest can overwrite that, so it is read only at the start.
   Pinned to_release_{};

@@ -2,7 +2,7 @@
 // guest has its own, so no fault waits behind another guest's. LinuxGuestMemory owns it.
 #pragma once
 
-#include <poll.h>
+#include <sys/epoll.h>
 
 #include <functional>
 #include <thread>
@@ -24,10 +24,8 @@ class FaultThread {
   ~FaultThread();  // Waits for the thread to end.
 
  private:
-  using Waits = std::array<pollfd, 2>;
-
   Result<> run();
-  void await(Waits& waits);
+  epoll_event await();
   Result<> serve(std::span<const uffd_msg> events);
 
   const Userfaultfd& faults_;
@@ -35,6 +33,7 @@ class FaultThread {
   GuestMemory::Observer& observer_;
   Duration last_wait_ = Duration::max();
   Fd closing_;  // An eventfd that tells the thread to end.
+  Fd epoll_;
   std::jthread thread_;
 };
 

@@ -82,21 +82,9 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
   can_follow_ = true;
   if (!is_real_time_) return;
   // A real-time thread may have driven both threads from that core since it was looked up.
-  if (core != ::sched_getcpu() && threads_.locate(thread, began).core == core) {
-    threads_.note_surprise(waiter);
-    move_to(*core);
-  }
-  migrations_ = 0;
-  if (waiter != 0) threads_.watch(waiter);
+  if (core != ::sched_getcpu() && threads_.locate(thread, began).core == core) move_to(*core);
   own_core_ = ::sched_getcpu();
   if (core == own_core_ && waiter == thread) awaited_ = page;
-}
-
-void CoreHandoff::on_migrated(pid_t thread) {
-  const std::optional<int> core = look_up(thread, std::chrono::steady_clock::now()).core;
-  const bool follows = core && can_follow_ && is_real_time_;
-  if (follows && core != ::sched_getcpu()) move_to(*core);
-  if (!follows || ++migrations_ >= tuning::kMaxMigrationsFollowed) threads_.stop_watching();
 }
 
 CoreHandoff::Binding::Binding(PageRange pages) {

@@ -5,9 +5,6 @@
 // it is until another one wants that core. It does not stay bound, since it could then not get out
 // of such a thread's way. It binds the guest's thread there for the one system call that wakes it.
 //
-// A thread that sleeps often wakes on another core. Where the kernel reports that, the fault thread
-// goes along at once, so that it is already asleep there when the next fault comes.
-//
 // The guest's thread must never run while it is bound, since a thread that it started would stay
 // so. Before that call its page is missing, and afterwards the fault thread holds the core, and
 // waits for nothing until it has released it. For that time it rises one step above its usual,
@@ -60,12 +57,6 @@ class CoreHandoff {
   void begin(pid_t thread, PageNo page);
   void end();
 
-  // That epoll instance will report the id of a thread, as `data.u32`, for which one of the next
-  // two is due: the second if it reports a hang-up.
-  void report_migrations_to(const Fd& epoll) { threads_.report_migrations_to(epoll); }
-  void on_migrated(pid_t thread);
-  void on_ended(pid_t thread) { threads_.forget(thread); }
-
   // False if faults come from several cores in turn, or from one that the daemon cannot use.
   bool can_follow() const { return can_follow_; }
   // The thread has no priority while it polls.
@@ -87,7 +78,6 @@ class CoreHandoff {
   cpu_set_t allowed_{};     // The daemon's cores.
   int own_core_ = 0;  // Where the present fault is served.
   bool can_follow_ = false;
-  uint32_t migrations_ = 0;  // Since the last fault.
   pid_t last_thread_ = 0;
   std::optional<PageNo> awaited_;  // By that thread, if it is to be bound.
   std::optional<int> last_core_;

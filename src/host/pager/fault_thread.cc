@@ -9,22 +9,10 @@
 namespace tierswap {
 namespace {
 
-// What the epoll instance reports, besides the ids of threads.
-constexpr uint32_t kFaulted = 0;
-constexpr uint32_t kClosing = UINT32_MAX;
-
-int or_throw(int result) {
-  if (result < 0) throw std::system_error(errno, std::generic_category());
-  return result;
-}
-
-Fd make_epoll(int faults, int closing) {
-  Fd epoll(or_throw(::epoll_create1(EPOLL_CLOEXEC)));
-  for (const auto& [fd, tag] : {std::pair(faults, kFaulted), std::pair(closing, kClosing)}) {
-    epoll_event event{.events = EPOLLIN, .data = {.u32 = tag}};
-    or_throw(::epoll_ctl(epoll.get(), EPOLL_CTL_ADD, fd, &event));
-  }
-  return epoll;
+Fd make_eventfd() {
+  Fd made(::eventfd(0, EFD_CLOEXEC));
+  if (!made) throw std::system_error(errno, std::generic_category());
+  return made;
 }
 
 }  // namespace
@@ -34,8 +22,7 @@ FaultThread::FaultThread(const Userfaultfd& faults, CoreHandoff handoff,
     : faults_(faults),
       handoff_(std::move(handoff)),
       observer_(observer),
-      closing_(or_throw(::eventfd(0, EFD_CLOEXEC))),
-      epoll_(make_epoll(faults.fd(), closing_.get())),
+      closing_(make_eventfd()),
       thread_([this, on_error = std::move(on_error)] {
         if (const Result<> ran = run(); !ran) on_error(ran.error());
       }) {}
@@ -45,18 +32,13 @@ FaultThread::~FaultThread() { ::eventfd_write(closing_.get(), 1); }
 Result<> FaultThread::run() {
   ::pthread_setname_np(::pthread_self(), "faults");
   handoff_.start();
-  handoff_.report_migrations_to(epoll_);
   std::array<uffd_msg, tuning::kMaxFaultsAtOnce> buffer;
   for (;;) {
-    const epoll_event ready = await();
-    if (ready.data.u32 == kClosing) return {};
-    if (ready.data.u32 != kFaulted) {
-      const auto thread = static_cast<pid_t>(ready.data.u32);
-      (ready.events & EPOLLHUP) != 0 ? handoff_.on_ended(thread) : handoff_.on_migrated(thread);
-      continue;
-    }
+    Waits waits{{{closing_.get(), POLLIN, 0}, {faults_.fd(), POLLIN, 0}}};
+    await(waits);
+    if (waits[0].revents != 0) return {};
     // A userfaultfd in blocking mode always polls with an error, which would make this loop spin.
-    if ((ready.events & EPOLLERR) != 0) {
+    if ((waits[1].revents & POLLERR) != 0) {
       return fail(Code::invalid, "the guest's userfaultfd must not block");
     }
     const Result<std::span<uffd_msg>> events = faults_.read(buffer);
@@ -66,20 +48,18 @@ Result<> FaultThread::run() {
 }
 
 // A thread that is not on the faulting core has to be woken across cores, which polling avoids.
-epoll_event FaultThread::await() {
-  epoll_event ready{};
+void FaultThread::await(Waits& waits) {
   const Time began = std::chrono::steady_clock::now();
   const bool polls =
       !handoff_.can_follow() && last_wait_ < tuning::kFaultPollTime && has_spare_cores();
   handoff_.set_polling(polls);
   while (polls && std::chrono::steady_clock::now() < began + tuning::kFaultPollTime) {
-    if (::epoll_wait(epoll_.get(), &ready, 1, 0) > 0) return ready;
+    if (::poll(waits.data(), waits.size(), 0) > 0) return;
     std::this_thread::yield();
   }
   handoff_.set_polling(false);
-  TEMP_FAILURE_RETRY(::epoll_wait(epoll_.get(), &ready, 1, -1));
+  TEMP_FAILURE_RETRY(::poll(waits.data(), waits.size(), -1));
   last_wait_ = std::chrono::steady_clock::now() - began;
-  return ready;
 }
 
 Result<> FaultThread::serve(std::span<const uffd_msg> events) {

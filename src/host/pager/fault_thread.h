@@ -2,7 +2,7 @@
 // guest has its own, so no fault waits behind another guest's. LinuxGuestMemory owns it.
 #pragma once
 
-#include <sys/epoll.h>
+#include <poll.h>
 
 #include <functional>
 #include <thread>
@@ -24,8 +24,10 @@ class FaultThread {
   ~FaultThread();  // Waits for the thread to end.
 
  private:
+  using Waits = std::array<pollfd, 2>;
+
   Result<> run();
-  epoll_event await();
+  void await(Waits& waits);
   Result<> serve(std::span<const uffd_msg> events);
 
   const Userfaultfd& faults_;
@@ -33,7 +35,6 @@ class FaultThread {
   GuestMemory::Observer& observer_;
   Duration last_wait_ = Duration::max();
   Fd closing_;  // An eventfd that tells the thread to end.
-  Fd epoll_;
   std::jthread thread_;
 };
 

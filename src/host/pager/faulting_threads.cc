@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
-#include <sys/epoll.h>
 
 #include <algorithm>
 
@@ -43,12 +42,7 @@ FaultingThreads::Place FaultingThreads::locate(pid_t thread, Time since) {
 std::optional<int> FaultingThreads::core_of(GuestThread& known, Time since) {
   if (known.seen_at >= since) return known.core;
   known.seen_at = std::chrono::steady_clock::now();
-  if (!known.watch || !known.watch->is_on()) {
-    known.core.reset();
-  } else if (const std::optional<int> core = known.watch->new_core()) {
-    known.core = core;
-  }
-  if (!known.core) known.core = ThreadStat::read(known.stat).transform(&ThreadStat::core);
+  known.core = ThreadStat::read(known.stat).transform(&ThreadStat::core);
   return known.core;
 }
 
@@ -87,23 +81,6 @@ void FaultingThreads::find_processors() {
     if (const auto stat = ThreadStat::read(file); !stat || !stat->has_run_a_guest()) continue;
     if (++found == tuning::kMaxFollowedThreads) return;
     add(thread, std::move(file)).is_processor = true;
-  }
-}
-
-// Without the privilege a thread stays unwatched, and is looked for at each fault.
-void FaultingThreads::note_surprise(pid_t thread) {
-  const auto known = threads_.find(thread);
-  if (known == threads_.end() || epoll_ == nullptr) return;
-  if (++known->second.surprises != tuning::kSurprisesBeforeWatching) return;
-  Result<MigrationWatch> watch = MigrationWatch::of(thread);
-  epoll_event event{.events = EPOLLIN, .data = {.u32 = static_cast<uint32_t>(thread)}};
-  if (watch && ::epoll_ctl(epoll_->get(), EPOLL_CTL_ADD, watch->fd(), &event) == 0)
-    known->second.watch = std::move(*watch);
-}
-
-void FaultingThreads::watch(pid_t thread) {
-  for (auto& [id, known] : threads_) {
-    if (known.watch) known.watch->set_on(id == thread);
   }
 }
 

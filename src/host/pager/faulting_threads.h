@@ -8,7 +8,6 @@
 
 #include "base/units.h"
 #include "host/pager/thread_stat.h"
-#include "io/linux/migration_watch.h"
 
 namespace tierswap {
 
@@ -22,17 +21,8 @@ class FaultingThreads {
   // `process` is the guest's folder in /proc.
   explicit FaultingThreads(const Fd& process) : process_(process) {}
 
-  // A watched thread that migrates or ends makes this epoll instance report its id, as `data.u32`.
-  void report_migrations_to(const Fd& epoll) { epoll_ = &epoll; }
-
   // It was true at some time from `since` on.
   Place locate(pid_t thread, Time since);
-  // This thread of the guest's was not on the core where it was expected.
-  void note_surprise(pid_t thread);
-  // Watches this thread, and no other, if it has been a surprise often enough and that is allowed.
-  void watch(pid_t thread);
-  void stop_watching() { watch(0); }
-  void forget(pid_t thread) { threads_.erase(thread); }
 
  private:
   struct GuestThread {
@@ -40,8 +30,6 @@ class FaultingThreads {
     std::optional<int> core;
     Time seen_at{};
     bool is_processor = false;
-    uint32_t surprises = 0;
-    std::optional<MigrationWatch> watch;
   };
 
   static std::optional<int> core_of(GuestThread& known, Time since);
@@ -50,7 +38,6 @@ class FaultingThreads {
   void find_processors();
 
   const Fd& process_;
-  const Fd* epoll_ = nullptr;
   std::map<pid_t, GuestThread> threads_;
   std::map<pid_t, std::optional<int>> strangers_;  // Only the kernel's workers have a core.
   pid_t guessed_processor_ = 0;

@@ -53,16 +53,10 @@ constexpr Duration kFaultPollTime = 300us;
 // The thread is real-time for one period if it was busy for less than this share of the last.
 constexpr Duration kRealTimePeriod = 20ms;
 constexpr double kMaxRealTimeShare = 0.5;
-// Each takes two file descriptors.
+// Each takes a file descriptor.
 constexpr size_t kMaxFollowedThreads = 8;
 // Each core has a few workers, which come and go.
 constexpr size_t kMaxKnownKernelWorkers = 1024;
-// A thread's migrations are watched once it has been found on another core this often. That spares
-// short-lived and pinned threads the cost of setting a watch up.
-constexpr uint32_t kSurprisesBeforeWatching = 4;
-// After a fault, this many are followed. Each costs the guest about a tenth of what the move would
-// cost it during a fault (journal/446).
-constexpr uint32_t kMaxMigrationsFollowed = 3;
 // Looking for a guest's virtual processors takes 10 to 20 us for each of its threads.
 constexpr Duration kProcessorSearchIntervalPerThread = 1s;
 

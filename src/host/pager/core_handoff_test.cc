@@ -121,36 +121,45 @@ TEST_F(CoreHandoffTest, AFaultThreadIsFreeToLeaveTheCoreThatItFollows) {
 
 // Linux drives a real-time thread from its core for one of equal priority that is moving there, as
 // another guest's fault thread does. The guest's thread would then run while it is bound.
-TEST_F(CoreHandoffTest, AFaultThreadOutranksOthersWhileItHasAThreadBound) {
+TEST_F(CoreHandoffTest, AFaultThreadThatHasAThreadBoundIsNotDrivenOffByAnother) {
   if (all_.size() < 2) GTEST_SKIP() << "it takes two cores";
   const sched_param second{.sched_priority = 2};
   if (std::async(std::launch::async, ::sched_setscheduler, 0, SCHED_FIFO, &second).get() != 0) {
     GTEST_SKIP() << "it takes the right to real-time priority";
   }
-  const auto own_priority = [] {
-    sched_param found{};
-    ::sched_getparam(0, &found);
-    return found.sched_priority;
-  };
   const Fd process(::open("/proc/self", O_PATH | O_DIRECTORY | O_CLOEXEC));
+  std::atomic<pid_t> rival = 0;
+  std::atomic<bool> is_bound = false;
+  const auto follow = [&](pid_t thread) {
+    CoreHandoff::Pinned noted{};
+    CoreHandoff handoff(process, noted);
+    handoff.start();
+    rival = ::gettid();
+    is_bound.wait(false);
+    handoff.begin(thread, 7);
+    rival = 0;
+  };
   const auto serve = [&](pid_t thread) {
+    const std::jthread other(follow, thread);
+    while (rival == 0) std::this_thread::sleep_for(1ms);
     CoreHandoff::Pinned noted{};
     CoreHandoff handoff(process, noted);
     handoff.start();
     // A thread is not bound if either has just changed its core.
-    bool was_bound = false;
-    for (int fault = 0; fault < 100 && !was_bound; ++fault) {
+    for (int fault = 0; fault < 100 && !is_bound; ++fault) {
       handoff.begin(thread, 7);
-      const int usual = own_priority();
-      {
-        const CoreHandoff::Binding binding({7, 1});
-        was_bound = cores_of(thread) != all_;
-        if (was_bound) EXPECT_GT(own_priority(), usual);
+      const CoreHandoff::Binding binding({7, 1});
+      const Cores bound = cores_of(thread);
+      if (bound == all_) continue;
+      is_bound = true;
+      is_bound.notify_all();
+      const Time until = std::chrono::steady_clock::now() + 20ms;
+      while (rival != 0 && std::chrono::steady_clock::now() < until) {
       }
-      EXPECT_EQ(own_priority(), usual);
-      handoff.end();
+      EXPECT_EQ(Cores{::sched_getcpu()}, bound);
     }
-    EXPECT_TRUE(was_bound);
+    EXPECT_TRUE(is_bound.exchange(true));
+    is_bound.notify_all();
   };
   std::jthread([&] { std::async(std::launch::async, serve, ::gettid()).get(); });
 }

@@ -30,7 +30,8 @@ Duration time_since_boot() {
   return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
 }
 
-constexpr int kUsualPriority = 1;
+constexpr int kMovingPriority = 1;
+constexpr int kUsualPriority = 2;
 
 void set_own_priority(int real_time_priority) {
   const sched_param wanted{.sched_priority = real_time_priority};
@@ -121,8 +122,8 @@ void CoreHandoff::set_polling(bool is_polling) {
 void CoreHandoff::update_priority() {
   const bool on = may_be_real_time_ && !is_polling_ && !is_too_busy_;
   if (is_real_time_ == on) return;
-  const sched_param lowest{.sched_priority = on ? kUsualPriority : 0};
-  may_be_real_time_ = ::sched_setscheduler(0, on ? SCHED_FIFO : SCHED_OTHER, &lowest) == 0;
+  const sched_param usual{.sched_priority = on ? kUsualPriority : 0};
+  may_be_real_time_ = ::sched_setscheduler(0, on ? SCHED_FIFO : SCHED_OTHER, &usual) == 0;
   if (may_be_real_time_) is_real_time_ = on;
 }
 
@@ -141,7 +142,6 @@ void CoreHandoff::bind(pid_t thread) {
   to_release_.core = own_core_;
   to_release_.since_boot = time_since_boot();
   pinned_ = to_release_;
-  set_own_priority(kUsualPriority + 1);
   const cpu_set_t here = only(own_core_);
   if (::sched_setaffinity(thread, sizeof here, &here) != 0 && errno == EPERM) is_permitted_ = false;
   if (::sched_getcpu() != own_core_) release();
@@ -152,7 +152,6 @@ void CoreHandoff::release() {
   if (thread == 0) return;
   restore(thread, to_release_);
   pinned_.thread = 0;
-  set_own_priority(kUsualPriority);
 }
 
 // A thread that is not to be followed counts as having no core. A real-time thread is one, since it
@@ -178,8 +177,10 @@ void CoreHandoff::move_to(int core) {
   read_allowed_cores();
   if (!CPU_ISSET(core, &allowed_)) return;
   const cpu_set_t there = only(core);
+  set_own_priority(kMovingPriority);
   ::sched_setaffinity(0, sizeof there, &there);
   ::sched_setaffinity(0, sizeof allowed_, &allowed_);
+  set_own_priority(kUsualPriority);
 }
 
 }  // namespace tierswap

@@ -7,10 +7,10 @@
 //
 // The guest's thread must never run while it is bound, since a thread that it started would stay
 // so. Before that call its page is missing, and afterwards the fault thread holds the core, and
-// waits for nothing until it has released it. For that time it rises one step above its usual,
-// lowest real-time priority, or another fault thread that came to the core would drive it off.
-// Without real-time priority it binds nothing. It gives that up while it is busy for most of the
-// time, so that a guest cannot use it to take a core from others.
+// waits for nothing until it has released it. Another fault thread that moved to the core would
+// drive it off if their priorities were equal, so each drops one step, to the lowest, while it
+// moves. Without real-time priority it binds nothing. It gives that up while it is busy for most of
+// the time, so that a guest cannot use it to take a core from others.
 //
 // Neither thread ever leaves the cores that its operator allows it. Linux cannot compare and swap
 // an affinity, so binding a thread could undo a change that an operator makes in the same
@@ -50,7 +50,8 @@ class CoreHandoff {
   };
 
   // `process` is the guest's folder in /proc.
-  CoreHandoff(const Fd& process, Pinned& pinned) : process_(process), pinned_(pinned), threads_(process) {}
+  CoreHandoff(const Fd& process, Pinned& pinned)
+      : process_(process), pinned_(pinned), threads_(process) {}
 
   void start();
   // Call these around the work for a fault of that thread on that page.
@@ -75,8 +76,8 @@ class CoreHandoff {
   const Fd& process_;
   Pinned& pinned_;
   FaultingThreads threads_;
-  cpu_set_t allowed_{};     // The daemon's cores.
-  int own_core_ = 0;  // Where the present fault is served.
+  cpu_set_t allowed_{};  // The daemon's cores.
+  int own_core_ = 0;     // Where the present fault is served.
   bool can_follow_ = false;
   pid_t last_thread_ = 0;
   std::optional<PageNo> awaited_;  // By that thread, if it is to be bound.

@@ -55,6 +55,10 @@ constexpr Duration kRealTimePeriod = 20ms;
 constexpr double kMaxRealTimeShare = 0.5;
 // Each takes a file descriptor.
 constexpr size_t kMaxFollowedThreads = 8;
+// Each core has a few workers, which come and go.
+constexpr size_t kMaxKnownKernelWorkers = 1024;
+// Looking for a guest's virtual processors takes 10 to 20 us for each of its threads.
+constexpr Duration kProcessorSearchIntervalPerThread = 1s;
 
 // Reports to the loop.
 

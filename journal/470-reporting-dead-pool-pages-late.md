@@ -34,3 +34,8 @@ In simulation, 20 frees of pool pages over 4 s cost at most two catalogs. The ga
 
 Five planted bugs are each caught by a script. Random seeds are a weak check here: in none of 1,000 mixed ones was a dead copy read after a recovery, probably because catalogs follow each other so closely there.
 Two of those seeds failed, with no wrong page: one by a slow swap disk in a full pool, and one by a host that wanted `--take-over` after many restores of etcd. Neither was traced.
+
+## A stale page, from the earlier release
+
+An independent check found what we had not thought of: the guest does not check versions, its daemon does. An operator who undoes an upgrade must empty the host's disk, and 0.1.0 then recovers from a catalog that lists dead pages. A running guest read 293 stale ones.
+So the signature in a guest's claim is now stored inverted. This release takes both forms; 0.1.0 takes such a guest for a stranger, and stops it when it needs a swapped page. The test is `UndoneUpgrade`.

@@ -7,13 +7,14 @@ import errno
 import os
 import random
 import signal
+import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tests.harness.cluster import Cluster
 from tests.harness.linux_guest import LinuxGuest
-from tests.harness.memory_guest import PAGE
+from tests.harness.memory_guest import PAGE, MemoryGuest
 from tests.harness.nbd_client import NbdClient
 from tests.harness.processes import PATIENCE_S, ROOT, TIERSWAP, is_running, run, wait_until
 from tests.operations.upgrade_test import PAGES, Load, WaitingDisk
@@ -166,6 +167,35 @@ class StoredPages(UpgradeTest):
         self.start_this_build(*self.names)
         self.wait_whole()
         self.assertGreaterEqual(self.readable_pages(), in_pool // 2, "the catalog lags, but not that far")
+
+
+class UndoneUpgrade(UpgradeTest):
+    def test_the_earlier_release_gives_a_running_guest_no_page_that_died_without_the_pool(self) -> None:
+        pages, changed = 6000, range(500, 900)
+        cluster = self.enterContext(Cluster(sharing="none", etcd_nodes=1, host_nvm="8MiB", host_dram="0"))
+        cluster.add_vm("guest", size=pages * PAGE)
+        guest = MemoryGuest(cluster.vm("guest")["memory_socket"], pages, 128, is_patient=True)
+        self.addCleanup(guest.close)
+        for page in range(pages):
+            guest.write(page, b"old!" + random.randbytes(PAGE - 4))
+        self.assertGreater(cluster.vm("guest")["pool_bytes"], pages * PAGE // 2)
+        pool = [name for name in cluster.nodes if name.startswith("pool")]
+        cluster.kill(*pool)
+        guest.free(5000, 1000)  # These are local, so the others find room.
+        for page in changed:
+            guest.free(page)
+            guest.write(page, b"new!" * (PAGE // 4))
+        cluster.kill("host/0")
+        cluster.wipe("host/0")
+        cluster.nodes["host/0"]["argv"][0] = self.earlier
+        guest.admitted = False
+        cluster.restart(*pool, "host/0")
+        wait_until(lambda: guest.admitted, cluster.logs)
+        found: list[bytes] = []
+        reader = threading.Thread(target=lambda: found.extend(map(guest.read, changed)), daemon=True)
+        reader.start()
+        wait_until(lambda: guest.stopped or not reader.is_alive(), cluster.logs)
+        self.assertEqual(sum(page.startswith(b"old!") for page in found), 0)
 
 
 if __name__ == "__main__":

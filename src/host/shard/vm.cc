@@ -341,8 +341,9 @@ void Vm::record_holder_user(std::optional<uint32_t> user) {
 // would otherwise give the VM back to that guest.
 bool Vm::accept_guest(GuestClaim noted) {
   const VmState::Guest known = state_.pending_guest;
+  const uint64_t signature = state_.cipher.sign_guest(noted.guest);
   const bool is_signed =
-      noted.guest != 0 && noted.signature == state_.cipher.sign_guest(noted.guest);
+      noted.guest != 0 && (noted.signature == signature || noted.signature == ~signature);
   const bool has_mark = known.id == 0 || known.id == VmState::Guest{noted.guest}.mark();
   const bool was_missed =
       noted.swap_outs > known.missed_after && noted.swap_outs <= known.missed_up_to;
@@ -359,7 +360,9 @@ bool Vm::accept_guest(GuestClaim noted) {
   state_.guest_mark = state_.pending_guest.mark();
   has_refused_guest_ = false;
   refusal_ended_.notify();
-  guest_signature_ = state_.cipher.sign_guest(state_.pending_guest.id);
+  // Inverted, so that release 0.1.0 refuses it: that would recover dead pages, and check no
+  // version.
+  guest_signature_ = ~state_.cipher.sign_guest(state_.pending_guest.id);
   accepted_swap_outs_ = state_.pending_guest.id == noted.guest ? noted.swap_outs : 0;
   return true;
 }

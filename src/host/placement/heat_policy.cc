@@ -1,8 +1,10 @@
 #include "host/placement/heat_policy.h"
 
+#include <cmath>
 #include <ranges>
 
 #include "host/placement/lrfu_set.h"
+#include "host/placement/neighbours.h"
 #include "host/placement/rate_ranking.h"
 #include "host/placement/regions.h"
 #include "host/placement/streams.h"
@@ -13,34 +15,43 @@ namespace {
 
 // The shorter bound orders pages as LRU does. Beyond the longer, little more is gained.
 constexpr HalfLife::Bounds kHalfLifeTurnovers{0.5, 2};
+// Neighbours serve short runs better, so a stream of addresses pays this much nearer the full
+// price.
+constexpr float kStreamCaution = 0.25;
 
-// A miss that no stream of addresses explains goes to the other two prefetchers.
+// A miss that no stream of addresses explains goes to the next two prefetchers, and one that none
+// of the three explains to the last.
 class GuestPrefetcher final : public Prefetcher {
  public:
   GuestPrefetcher(uint32_t pages, const IsAbsent& is_absent)
       : streams_(pages, is_absent),
         temporal_(pages, is_absent),
         // Only pages that the guest has had can come back into use.
-        regions_(pages, [this, is_absent](PageNo page) {
-          return temporal_.was_ever_logged(page) && is_absent(page);
-        }) {}
+        regions_(pages,
+                 [this, is_absent](PageNo page) {
+                   return temporal_.was_ever_logged(page) && is_absent(page);
+                 }),
+        neighbours_(pages, temporal_, is_absent) {}
 
   uint32_t on_miss(PageNo page, float price, std::vector<PageNo>& wanted) override {
     const size_t first = wanted.size();
-    uint32_t used = streams_.on_miss(page, price, wanted);
+    const uint32_t used_neighbours = neighbours_.check_probes(page);
+    uint32_t used = streams_.on_miss(page, std::lerp(price, 1.F, kStreamCaution), wanted);
     if (used == 0 && wanted.size() == first && temporal_.was_ever_logged(page)) {
       used += regions_.on_miss(page, price, wanted);
       used += temporal_.on_miss(page, price, wanted);
+      if (used == 0 && wanted.size() == first) neighbours_.choose(page, price, wanted);
     }
     temporal_.log(page);
     for (const PageNo ahead : wanted | std::views::drop(first)) temporal_.log(ahead);
-    return used;
+    return used + used_neighbours;
   }
 
  private:
   Streams streams_;
   TemporalStreams temporal_;
   Regions regions_;
+  Neighbours neighbours_;
 };
 
 class HeatPolicy final : public Policy {

@@ -20,6 +20,10 @@ class TemporalStreams final : public Prefetcher {
 
   void log(PageNo page);
   bool was_ever_logged(PageNo page) const { return positions_[page] != 0; }
+  // For a page that was logged. It wraps round once the ring has.
+  uint32_t arrivals_since(PageNo page) const {
+    return (head_ + capacity_ - positions_[page]) % capacity_;
+  }
 
  private:
   bool is_latest_entry(uint32_t position) const;

@@ -7,10 +7,10 @@
 //
 // The guest's thread must never run while it is bound, since a thread that it started would stay
 // so. Before that call its page is missing, and afterwards the fault thread holds the core, and
-// waits for nothing until it has released it. For that time it rises one step above its usual,
-// lowest real-time priority, or another fault thread that came to the core would drive it off.
-// Without real-time priority it binds nothing. It gives that up while it is busy for most of the
-// time, so that a guest cannot use it to take a core from others.
+// waits for nothing until it has released it. Another fault thread that moved to the core would
+// drive it off if their priorities were equal, so each drops one step, to the lowest, while it
+// moves. Without real-time priority it binds nothing. It gives that up while it is busy for most of
+// the time, so that a guest cannot use it to take a core from others.
 //
 // Neither thread ever leaves the cores that its operator allows it. Linux cannot compare and swap
 // an affinity, so binding a thread could undo a change that an operator makes in the same
@@ -21,12 +21,11 @@
 
 #include <sched.h>
 
-#include <map>
 #include <optional>
 
 #include "base/ids.h"
 #include "base/units.h"
-#include "io/linux/fd.h"
+#include "host/pager/faulting_threads.h"
 
 namespace tierswap {
 
@@ -51,7 +50,8 @@ class CoreHandoff {
   };
 
   // `process` is the guest's folder in /proc.
-  CoreHandoff(const Fd& process, Pinned& pinned) : process_(process), pinned_(pinned) {}
+  CoreHandoff(const Fd& process, Pinned& pinned)
+      : process_(process), pinned_(pinned), threads_(process) {}
 
   void start();
   // Call these around the work for a fault of that thread on that page.
@@ -59,22 +59,12 @@ class CoreHandoff {
   void end();
 
   // False if faults come from several cores in turn, or from one that the daemon cannot use.
-  bool can_follow() const { return core_to_follow_ != kNoCore; }
+  bool can_follow() const { return can_follow_; }
   // The thread has no priority while it polls.
   void set_polling(bool is_polling);
 
  private:
-  static constexpr int kNoCore = -1;
-
-  struct FaultingThread {
-    Fd stat;  // Its file in /proc.
-    bool is_guests = false;
-    int core = kNoCore;
-    Time seen_at{};
-  };
-
-  Fd open_stat(pid_t thread) const;
-  const FaultingThread& look_up(pid_t thread);
+  FaultingThreads::Place look_up(pid_t thread, Time since);
   bool may_bind(const cpu_set_t& affinity, int core) const;
   void bind(pid_t thread);
   void release();
@@ -85,13 +75,13 @@ class CoreHandoff {
 
   const Fd& process_;
   Pinned& pinned_;
-  std::map<pid_t, FaultingThread> threads_;
-  cpu_set_t allowed_{};     // The daemon's cores.
-  int own_core_ = kNoCore;  // Where the present fault is served.
-  int core_to_follow_ = kNoCore;
+  FaultingThreads threads_;
+  cpu_set_t allowed_{};  // The daemon's cores.
+  int own_core_ = 0;     // Where the present fault is served.
+  bool can_follow_ = false;
   pid_t last_thread_ = 0;
   std::optional<PageNo> awaited_;  // By that thread, if it is to be bound.
-  int last_core_ = kNoCore;
+  std::optional<int> last_core_;
   double turn_taking_ = 0;  // The share of faults whose thread and core differ from the last one's.
   // What `pinned_` should hold. The guest can overwrite that, so it is read only at the start.
   Pinned to_release_{};

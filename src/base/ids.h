@@ -63,11 +63,6 @@ struct HostMachine {
   BootId boot = BootId::unknown;
 };
 
-// Names a run of a host that etcd or the pool has not confirmed yet. Such runs in a row form a
-// branch, and share the upper half of their ids. See host/recovery/branch.h.
-enum class RunId : uint64_t { confirmed = 0 };
-inline uint32_t branch_of(RunId run) { return std::to_underlying(run) >> 32; }
-
 // How many commits a disk has synced, and in which incarnation it synced the last one. A disk whose
 // counter is below one that was seen earlier has lost commits: it is old, empty or damaged.
 struct CommitCounter {
@@ -77,24 +72,21 @@ struct CommitCounter {
   MachineId machine = MachineId::unknown;
   // Set by a host from each start until it changes a page or a VM: the counter of the last change.
   // It may have started on the wrong disk, and the right one then still lacks nothing. These are
-  // not compared either. See "A disk that comes back" in journal/688.
+  // not compared either. See rule 8 of lab/spec/ledger.md.
   uint32_t unchanged_since_incarnation = 0;
   uint64_t unchanged_since_commits = 0;
-  RunId changed_in = RunId::confirmed;  // The run that made the last change. It is not compared.
+  uint64_t unused = 0;      // It keeps the layout of a rollback marker from release 0.1.0.
   uint64_t disk_nonce = 0;  // Only in the rollback marker; see Journal::has_own_marker().
 
   bool is_unchanged() const { return unchanged_since_incarnation != 0; }
   void set_unchanged_since(CommitCounter earlier) {
     unchanged_since_incarnation = earlier.incarnation;
     unchanged_since_commits = earlier.commits;
-    changed_in = earlier.changed_in;
   }
   // A disk that has got this far has every change that was made up to this counter.
   CommitCounter last_change() const {
     if (!is_unchanged()) return *this;
-    return {.incarnation = unchanged_since_incarnation,
-            .commits = unchanged_since_commits,
-            .changed_in = changed_in};
+    return {.incarnation = unchanged_since_incarnation, .commits = unchanged_since_commits};
   }
 
   bool operator==(const CommitCounter& other) const { return std::is_eq(*this <=> other); }

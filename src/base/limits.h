@@ -30,7 +30,7 @@ inline constexpr uint64_t kMaxMessageBytes = 32 * kMiB;
 inline constexpr uint64_t kMaxRequestBytes = kMaxMessageBytes - kKiB;
 
 inline constexpr size_t kMaxVmNameLength = 64;
-// A superblock has the name, and needs the rest of its sector; see journal/sent_note.h.
+// A superblock has the name, and must fit a sector.
 inline constexpr size_t kMaxClusterNameBytes = 200;
 
 // The periods that a node's status covers: for its recent counters, and for a guest's stall time.

@@ -1,8 +1,8 @@
-// A host's manifest: the machines that have run it, and the VMs that it has. etcd knows both, but
-// may be restored or emptied, so a majority of the pool nodes keeps the manifest too.
+// A host's manifest: the VMs that it has. etcd knows them, but may be restored or emptied, so the
+// host's witnesses keep the manifest too.
 //
 // It is sealed with the host's secret. So no pool node can make one up, and a host with the wrong
-// secret finds that none opens. An old one can only miss a later machine, VM, quota or removal, and
+// secret finds that none opens. An old one can only miss a later VM, quota or removal, and
 // the command that made the change has waited for the pool, or left it in etcd.
 #pragma once
 
@@ -19,9 +19,6 @@ namespace tierswap {
 inline constexpr size_t kMaxManifestBytes = 256 * kKiB;
 inline constexpr size_t kMaxManifestVmBytes = kMaxManifestBytes - 4 * kKiB;
 inline constexpr size_t kManifestSealBytes = 128;  // An upper bound on what sealing adds.
-// A manifest that has no room for its machines names this one in their place. It is passed on like
-// any other, and whoever knows it must assume that every machine has run the host.
-inline constexpr MachineId kUnlistedMachines{0x756e6c6973746564};
 // An upper bound.
 inline size_t manifest_bytes(const pb::VmSpec& vm) { return 116 + vm.name().size(); }
 

@@ -16,12 +16,8 @@ inline pb::Serial encode(Serial serial) {
 }
 
 inline CommitCounter decode(const pb::CommitCounter& counter) {
-  return {counter.incarnation(),
-          counter.commits(),
-          MachineId{counter.machine()},
-          counter.unchanged_since_incarnation(),
-          counter.unchanged_since_commits(),
-          RunId{counter.changed_in()}};
+  return {counter.incarnation(), counter.commits(), MachineId{counter.machine()},
+          counter.unchanged_since_incarnation(), counter.unchanged_since_commits()};
 }
 
 inline pb::CommitCounter encode(CommitCounter counter) {
@@ -31,7 +27,6 @@ inline pb::CommitCounter encode(CommitCounter counter) {
   encoded.set_machine(std::to_underlying(counter.machine));
   encoded.set_unchanged_since_incarnation(counter.unchanged_since_incarnation);
   encoded.set_unchanged_since_commits(counter.unchanged_since_commits);
-  encoded.set_changed_in(std::to_underlying(counter.changed_in));
   return encoded;
 }
 

@@ -1,7 +1,6 @@
 #include "journal/journal.h"
 
 #include "base/rare_path.h"
-#include "journal/sent_note.h"
 #include "journal/superblock.h"
 #include "journal/tuning.h"
 
@@ -102,7 +101,7 @@ Task<> Journal::await_work() {
     } else if (machine_.loop.now() < seal_at) {
       co_await wake_.wait(seal_at);
     } else {
-      co_await persist(seal_last_commit(/*is_with_next_commit=*/false));
+      co_await persist(seal(counter_.commits, /*is_with_next_commit=*/false));
     }
   }
 }
@@ -120,24 +119,19 @@ bool Journal::needs_extents_back() const {
          free_extents() < extent_count() / tuning::kLowSpaceExtentDivisor;
 }
 
-// Only a seal ties the rollback marker to a new incarnation, and only this process's own commits
-// have a stamp that a later seal could name.
+// Only a seal ties the rollback marker to a new incarnation.
 bool Journal::must_seal_at_once(const Batch& batch) const {
   return batch.is_sealed_at_once || (!is_witnessed_ && !batch.commit.data().empty()) ||
-         incarnation_ != counter_.incarnation || stamp_ == 0;
+         incarnation_ != counter_.incarnation;
 }
 
 Task<> Journal::commit(Batch batch) {
   CommitCounter counter{incarnation_.value_or(0), counter_.commits + 1};
   counter.set_unchanged_since(unchanged_since_);
-  if (!counter.is_unchanged()) counter.changed_in = run_;
-  batch.commit.set_changed_in(std::to_underlying(counter.changed_in));
   batch.commit.set_incarnation(counter.incarnation);
   batch.commit.set_number(counter.commits);
   batch.commit.set_unchanged_since_incarnation(counter.unchanged_since_incarnation);
   batch.commit.set_unchanged_since_commits(counter.unchanged_since_commits);
-  const uint32_t stamp = static_cast<uint32_t>(machine_.loop.now().time_since_epoch().count()) | 1;
-  batch.commit.set_stamp(stamp);
   const uint32_t reserved_before = reserved_extents();
   const auto framed = log_.append(batch.commit, batch.writes, batch.surroundings);
   if (!framed) co_await machine_.loop.halt(framed.error().message);
@@ -148,16 +142,14 @@ Task<> Journal::commit(Batch batch) {
   const Time began = machine_.loop.now();
   const bool seals_at_once = must_seal_at_once(batch);
   if (!seals_at_once) {
-    std::ranges::move(seal_last_commit(/*is_with_next_commit=*/true),
+    std::ranges::move(seal(counter_.commits, /*is_with_next_commit=*/true),
                       std::back_inserter(batch.writes));
   }
   co_await persist(std::move(batch.writes), std::move(batch.surroundings));
   // A commit's own seal needs another sync, or it could outlast a tear.
   if (seals_at_once) {
-    *superblock_.mutable_sent() = note_of(machine_.rollback_marker.sent(), counter, stamp_, stamp);
     co_await persist(seal(counter.commits));
   }
-  stamp_ = stamp;
   last_commit_time_ = machine_.loop.now() - began;
   commit_delay_.note_commit(began, batch.waiters.size() + next_.waiters.size());
 
@@ -224,11 +216,6 @@ std::vector<NvmWrite> Journal::seal(uint64_t commits, bool is_with_next_commit) 
   superblock_.set_incarnation(incarnation);
   superblock_.set_commit_limit(commits + (is_with_next_commit ? 2 : 1));
   return superblock_writes(superblock_, kSectorSize);
-}
-
-std::vector<NvmWrite> Journal::seal_last_commit(bool is_with_next_commit) {
-  *superblock_.mutable_sent() = note_of(machine_.rollback_marker.sent(), counter_, 0, stamp_);
-  return seal(counter_.commits, is_with_next_commit);
 }
 
 void Journal::set_log_start(LogPosition start) {

@@ -107,14 +107,9 @@ class Journal {
   void write_marker();  // As each commit does.
   // After start(). Fails if the device is no longer the disk that it has been writing to.
   Task<Result<>> check_disk() const;
-  // For both, see journal/sent_note.h.
-  const pb::Superblock::SentNote& sent_note() const { return superblock_.sent(); }
-  uint32_t stamp() const { return stamp_; }
   // The counters of the next commits say that nothing has changed since this one, also after a
   // restart. An empty counter ends that, no later than the commit that is being appended to.
   void set_unchanged_since(CommitCounter counter) { unchanged_since_ = counter; }
-  // The counters of the next commits that are changes name this run.
-  void set_run(RunId run) { run_ = run; }
 
   // These join the next commit, which starts when someone waits for it, or else in a few
   // milliseconds.
@@ -188,7 +183,6 @@ class Journal {
   bool superblock_allows(CommitCounter counter) const;
   bool must_seal_at_once(const Batch& batch) const;
   std::vector<NvmWrite> seal(uint64_t commits, bool is_with_next_commit = false);
-  std::vector<NvmWrite> seal_last_commit(bool is_with_next_commit);
   void set_log_start(LogPosition start);
   Task<> restart_log_at(LogPosition start);
 
@@ -217,8 +211,6 @@ class Journal {
 
   CommitCounter counter_;
   CommitCounter unchanged_since_;
-  RunId run_ = RunId::confirmed;
-  uint32_t stamp_ = 0;
   std::optional<uint32_t> incarnation_;
   Batch next_;
   Callback append_pending_;

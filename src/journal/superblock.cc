@@ -7,7 +7,6 @@
 #include "format/checksum.h"
 #include "format/plain.h"
 #include "journal/extents.h"
-#include "journal/sent_note.h"
 #include "journal/tuning.h"
 
 namespace tierswap {
@@ -33,16 +32,8 @@ std::optional<pb::Superblock> decode(ByteView sector) {
   pb::Superblock superblock;
   if (header.magic != kMagic || header.checksum != checksum(body)) return {};
   if (!superblock.ParseFromString(body)) return {};
+  superblock.clear_sent();
   return superblock;
-}
-
-// The note of what was sent takes the room that is left.
-Bytes encode_within_sector(pb::Superblock superblock) {
-  const auto fits = [&] { return sizeof(Header) + superblock.ByteSizeLong() <= kSectorSize; };
-  while (!fits() && !superblock.sent().label_ages().empty())
-    forget_oldest_label(*superblock.mutable_sent());
-  if (!fits()) superblock.clear_sent();
-  return superblock.SerializeAsString();
 }
 
 // A start writes this into the sector after each superblock. Commits bring the superblocks back to
@@ -179,7 +170,7 @@ Task<Result<Salvaged>> salvage_twice(Nvm& nvm, uint64_t offset, uint64_t length)
 }
 
 std::vector<NvmWrite> superblock_writes(const pb::Superblock& superblock, uint64_t length) {
-  const Bytes body = encode_within_sector(superblock);
+  const Bytes body = superblock.SerializeAsString();
   Bytes copy = Bytes(view_of(Header{kMagic, body.size(), checksum(body)})) + body;
   ensure(copy.size() <= kSectorSize, "a superblock fits one sector, so it is never torn");
   copy.resize(length);

@@ -86,7 +86,6 @@ Task<Result<>> put_checked(KeyValue& etcd, Registry::Check check, std::string ke
 std::string check_key(const std::string& subject) { return "checks/" + subject; }
 std::string vm_key(const std::string& name) { return "vms/" + name; }
 std::string owned_prefix(OwnerId owner) { return "owned/" + host_name(owner) + "/"; }
-std::string refusals_prefix(OwnerId owner) { return "refusals/" + host_name(owner) + "/"; }
 std::string tombstone_prefix(OwnerId owner) { return "removed/" + host_name(owner) + "/"; }
 std::string sweep_key(OwnerId owner) { return tombstone_prefix(owner) + "swept"; }
 std::string sweep_key(OwnerId owner, size_t part, size_t parts) {
@@ -627,19 +626,6 @@ Task<Result<>> Registry::put_new_host(uint32_t host) {
 Task<Result<>> Registry::put_reservation(OwnerId owner, uint64_t bytes) {
   return update_disk(host_name(owner),
                      [bytes](pb::DiskRecord& record) { record.set_reservation_bytes(bytes); });
-}
-
-Task<Result<Registry::Refusals>> Registry::refusals(OwnerId owner) {
-  return records_under<pb::RefusalRecord>(etcd_, refusals_prefix(owner));
-}
-
-Task<Result<>> Registry::add_refusals(OwnerId owner, std::string name, pb::RefusalRecord record) {
-  const std::string key = refusals_prefix(owner) + name;
-  return etcd_.swap(key, {}, *to_json(key, record, {}));
-}
-
-Task<Result<>> Registry::erase_refusals(OwnerId owner, std::string name) {
-  return erase(etcd_, refusals_prefix(owner) + name);
 }
 
 // etcd compares text. The first attempt assumes that this build wrote it, which saves a read. If

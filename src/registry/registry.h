@@ -3,7 +3,7 @@
 // and is called from the loop of its KeyValue.
 //
 //   hosts/3  pool/0  disks/host/3    vms/NAME    the records of format/registry.proto, as JSON
-//   refusals/host/3/NAME                         see host/pool_client/refusal_log.h
+//   refusals/host/3/NAME                         left by release 0.1.0, and erased with the host
 //   secrets/host/3                               see host/shard/secret_check.h
 //   owned/host/3/NAME                            an index of one owner's keys under vms/
 //   removed/host/3/ID                            a removed VM that the pool may list, now or later
@@ -33,8 +33,6 @@ inline constexpr int kMaxDrainOrders = 16;
 inline constexpr int kMaxSeenDepartures = 2;  // Likewise, for those that keep their signatures.
 inline constexpr size_t kBytesPerStart = 4;   // See DiskRecord.starts.
 inline constexpr size_t kMaxStartsBytes = 32 * kBytesPerStart;
-// More would not fit a swap. A host's disk and its manifests name all of them.
-inline constexpr int kMaxFormerMachines = 96;
 // A node's record may name every pool node that the cluster has had, and must still fit a swap. So
 // no more numbers are given out.
 inline constexpr uint32_t kMaxPoolNodeNumbers = 1000;
@@ -48,12 +46,8 @@ struct Roster {
   std::vector<pb::SignedIncarnation> seen_departures;
 };
 inline CommitCounter counter_in(const pb::DiskRecord& record) {
-  return {record.incarnation(),
-          record.commits(),
-          MachineId{record.machine()},
-          record.unchanged_since_incarnation(),
-          record.unchanged_since_commits(),
-          RunId{record.changed_in()}};
+  return {record.incarnation(), record.commits(), MachineId{record.machine()},
+          record.unchanged_since_incarnation(), record.unchanged_since_commits()};
 }
 
 // Whether a drained node's record may show a run after each of its departures among these. On an
@@ -136,12 +130,6 @@ class Registry {
   Task<Result<>> swap_disk(std::string name, pb::DiskRecord expected, pb::DiskRecord desired);
   Task<Result<>> update_disk(std::string name, std::function<void(pb::DiskRecord&)> change);
   Task<Result<std::map<PoolNodeId, pb::DiskRecord>>> pool_disks();
-
-  // Each record is created once, under a name of the caller's choice, and never changed.
-  using Refusals = std::map<std::string, pb::RefusalRecord>;
-  Task<Result<Refusals>> refusals(OwnerId owner);
-  Task<Result<>> add_refusals(OwnerId owner, std::string name, pb::RefusalRecord record);
-  Task<Result<>> erase_refusals(OwnerId owner, std::string name);
 
  private:
   bool has_drain_order(const pb::PoolMember& member);

@@ -45,10 +45,6 @@ bool may_swap(std::string_view node, std::string_view key, const Value& before,
                key, after, [&](const auto& host) { return host_name(host.id()) == node; });
   }
   if (!node.starts_with("host/")) return false;
-  if (folder == "refusals/") {
-    return rest.starts_with(std::string(node) + "/") &&
-           is_absent_or<pb::RefusalRecord>(key, after, [](auto&) { return true; });
-  }
   if (folder == "owned/" || folder == "removed/") return rest.starts_with(std::string(node) + "/");
   if (folder == "checks/") return rest == node && !after;
   if (folder == "secrets/") {

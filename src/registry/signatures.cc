@@ -231,11 +231,6 @@ Result<pb::DiskRecord> verified(Signer& signer, OwnerId owner, const pb::DiskRec
                           host_name(owner)));
 }
 
-Result<pb::DiskRecord> verified_own(Machine machine, OwnerId owner, const pb::DiskRecord& record) {
-  return machine.etcd.unusable_records.note("own signature",
-                                            verified(machine.signer, owner, record));
-}
-
 Bytes sign_receipt(Signer& signer, const pb::HostSignature& of_put) {
   return signer.sign(statement(Kind::receipt, of_put.epoch(), of_put.digest()));
 }

@@ -56,8 +56,6 @@ bool is_signed(Signer& signer, const pb::Request& put);
 
 // Fails unless the host has signed the record, or it has none of the fields that get signed.
 Result<pb::DiskRecord> verified(Signer& signer, OwnerId owner, const pb::DiskRecord& record);
-// For a host's own record. It also notes the outcome in `etcd.unusable_records`.
-Result<pb::DiskRecord> verified_own(Machine machine, OwnerId owner, const pb::DiskRecord& record);
 
 // Pool nodes sign too. The second node of a put signs a receipt, since only the first answers the
 // host. And each signs its member record, so that no other can invent a member.

@@ -92,7 +92,7 @@ void draw(const Sample& before, const Sample& now) {
                std::lround(row.swap_outs), if_paged(vm.resident_limit_bytes()),
                if_paged(vm.memory().held_bytes()), if_paged(vm.memory().working_set_bytes()),
                format_size(vm.dram_pages() * kPageSize), format_size(vm.local_pages() * kPageSize),
-               format_size(vm.pool_pages() * kPageSize) + (vm.unconfirmed_pages() > 0 ? "+?" : ""));
+               format_size(vm.pool_pages() * kPageSize));
   }
   std::fflush(stdout);
 }

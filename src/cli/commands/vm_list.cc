@@ -26,10 +26,10 @@ void print_vm_table(std::span<const PlacedVm> vms) {
     if (unserved) {
       fmt::print(kRow, vm.spec().name(), host_name(host), "silent", quota, "?", "?", "?", "?");
     } else {
-      fmt::print(
-          kRow, vm.spec().name(), host_name(host), fmt::format("{:.1f}%", 100 * recent_stall(vm)),
-          quota, size(vm.local_pages() + vm.pool_pages()), size(vm.dram_pages()),
-          size(vm.local_pages()), size(vm.pool_pages()) + (vm.unconfirmed_pages() > 0 ? "+?" : ""));
+      fmt::print(kRow, vm.spec().name(), host_name(host),
+                 fmt::format("{:.1f}%", 100 * recent_stall(vm)), quota,
+                 size(vm.local_pages() + vm.pool_pages()), size(vm.dram_pages()),
+                 size(vm.local_pages()), size(vm.pool_pages()));
     }
   }
 }

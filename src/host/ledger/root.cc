@@ -13,8 +13,6 @@ namespace {
 
 constexpr ByteView kHead = "head";
 constexpr ByteView kRoot = "root";
-// Makes the next start wait out a lease, as any other boot than its own does.
-constexpr uint64_t kFormerBoot = 1;
 
 Bytes tag_of(const LedgerOwner& owner, ByteView kind, ByteView bytes) {
   return ledger_tag(owner.secret, Bytes(kind).append(view_of(owner.id)).append(bytes));
@@ -30,9 +28,7 @@ pb::LedgerRoot legacy_root(const pb::DiskRecord& record) {
   pb::LedgerRoot root;
   root.set_epoch(std::to_underlying(make_epoch(record.issued(), 0)));
   root.set_machine(record.machine());
-  root.set_issued_in(record.issued_in());
   add_legacy_counter(*root.mutable_head(), counter_in(record));
-  if (record.follows_another_machine()) root.mutable_head()->set_boot(kFormerBoot);
   *root.mutable_head()->mutable_catalog_floor() = record.catalog_floor().number();
   return root;
 }

@@ -99,8 +99,7 @@ Findings sum_up(const Evidence& evidence) {
 // A start that was cut short is made again from its beginning. All but the first are from 0.1.0.
 bool is_unfinished(const pb::HostChange::StartState& state) {
   return state.is_starting() || state.recovering() || state.is_overtaken() ||
-         state.has_unfenced_since() || state.follows_another_machine() ||
-         state.superseded_by() != 0;
+         state.has_unfenced_since() || state.superseded_by() != 0;
 }
 
 // Nodes are numbered in the order of their adding, so new ones betray those that came before them.

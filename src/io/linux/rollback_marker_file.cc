@@ -30,15 +30,14 @@ struct Note {
   std::array<CommitCounter, 2> counters;
   std::array<char, 4000> named_in;  // The path of the file that names this note.
   RollbackMarker::UnrecordedSlots unrecorded;
-  RollbackMarker::Sent sent;
-  RollbackMarker::Unlisted unlisted;
+  std::array<char, 2048> unused;  // By any but release 0.1.0.
+  uint64_t last_logged_batch;
 };
 
 // A note outlives an upgrade, and has no version. With another size it would be refused,
 // and with another layout misread. Anything new needs an object of its own.
 static_assert(offsetof(CommitCounter, disk_nonce) == 48 && offsetof(Note, named_in) == 120 &&
-              offsetof(Note, sent) == 8200 && offsetof(Note, unlisted) == 9248 &&
-              sizeof(Note) == 10256);
+              offsetof(Note, unused) == 8200 && sizeof(Note) == 10256);
 
 class RollbackMarkerFile final : public RollbackMarker {
  public:
@@ -59,8 +58,7 @@ class RollbackMarkerFile final : public RollbackMarker {
 
   void erase() override { note_.current = Note::none; }
   UnrecordedSlots& unrecorded() override { return note_.unrecorded; }
-  Sent& sent() override { return note_.sent; }
-  Unlisted& unlisted() override { return note_.unlisted; }
+  uint64_t& last_logged_batch() override { return note_.last_logged_batch; }
 
  private:
   Note& note_;

@@ -21,13 +21,11 @@ class MemoryMarker final : public RollbackMarker {
     if (writer_.alive()) counter.reset();
   }
   UnrecordedSlots& unrecorded() override { return slots; }
-  Sent& sent() override { return sent_counters; }
-  Unlisted& unlisted() override { return unlisted_pages; }
+  uint64_t& last_logged_batch() override { return logged_batch; }
 
   std::optional<CommitCounter> counter;
   UnrecordedSlots slots{};
-  Sent sent_counters;
-  Unlisted unlisted_pages;
+  uint64_t logged_batch = 0;
 
  private:
   const Process& writer_;
@@ -56,8 +54,7 @@ struct Computer {
     disk.lose_power();
     rollback_marker.counter.reset();
     rollback_marker.slots = {};
-    rollback_marker.sent_counters = {};
-    rollback_marker.unlisted_pages = {};
+    rollback_marker.logged_batch = 0;
   }
 
   void boot() {

@@ -19,7 +19,6 @@
 #include "format/messages.pb.h"
 #include "format/plain.h"
 #include "format/pool.pb.h"
-#include "format/refusal.h"
 #include "format/registry.pb.h"
 #include "format/segment.h"
 #include "host/index/page_location.h"
@@ -125,13 +124,6 @@ Bytes sample_superblocks() {
   return writes;
 }
 
-Bytes sample_refusal() {
-  return Bytes(view_of(RefusalEntry{.name = {.segment = {Epoch{1}, 2}, .slot = 3},
-                                    .through = {Epoch{4}, 5},
-                                    .generation = {Epoch{6}, 7},
-                                    .version = Version{8}}));
-}
-
 Bytes sample_hello() {
   const attach::Hello hello{.address = 1, .pages = 2, .resident_limit = 3};
   return fmt::format("{} {} {}", view_of(hello), attach::kRequiredDescriptors,
@@ -169,7 +161,6 @@ Fingerprints of_this_build() {
   add(registry, "registry.proto", describe(file_of<pb::DiskRecord>(), Encoding::json));
   add(registry, "VmSpec", describe(*pb::VmSpec::descriptor(), Encoding::json));
   add(registry, "PoolMember", describe(*pb::PoolMember::descriptor(), Encoding::json));
-  add(registry, "refusal", sample_refusal());
 
   add(fmt::format("hello {}", attach::Hello::kMagic.back()), "layout", sample_hello());
 

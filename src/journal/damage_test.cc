@@ -1,7 +1,6 @@
 // What a journal makes of a damaged disk. Most tests try every place that the damage could be.
 #include <gtest/gtest.h>
 
-#include "journal/sent_note.h"
 #include "journal/superblock.h"
 #include "journal/test_node.h"
 
@@ -480,28 +479,6 @@ TEST(RunningJournal, ItsOwnDiskIsStillThereAtEachMomentOfACommit) {
     node.world.run_for(round * 1us);
     ASSERT_TRUE(node.world.run(node.journal->check_disk())) << round;
   }
-}
-
-TEST(RunningJournal, TheLongestNameLeavesRoomForTheNewestLabelsOfItsNote) {
-  JournalNode node;
-  const std::string label = std::string(kMaxClusterNameBytes, 'x') + "/host/999";
-  ASSERT_TRUE(node.open(label));
-  node.journal->set_incarnation(1);
-  RollbackMarker::Sent& sent = node.computer.rollback_marker.sent();
-  sent.incarnation = 1;
-  for (RollbackMarker::Sent::Label& slot : sent.labels) {
-    node.commit();
-    const uint64_t commits = node.journal->counter().commits;
-    slot = {.label = 1000 + commits, .commits = commits};
-  }
-  node.commit();
-  const auto labels = sent.labels;
-  node.computer.lose_power();
-  ASSERT_TRUE(node.open(label));
-  const SentNote& note = node.journal->sent_note();
-  for (const auto& [own, commits] : labels)
-    EXPECT_FALSE(denies_sending(note, {1, commits}, own, 0)) << commits;
-  EXPECT_TRUE(denies_sending(note, {1, note.commits() - 8}, 0, 0));
 }
 
 TEST(NewJournal, OpensIfItsFirstWriteLeftOnlyTheStartMarks) {

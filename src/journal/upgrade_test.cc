@@ -118,15 +118,13 @@ TEST(JournalUpgrade, SoDoesASuperblockWithAnUnknownField) {
   node.expect_refusal();
 }
 
-TEST(JournalUpgrade, SoDoesACommitWithMoreOrFewerFields) {
-  pb::Commit earlier;
-  earlier.set_incarnation(1);
-  earlier.set_number(1);
-  pb::Commit present = earlier;
-  present.set_stamp(1);
+TEST(JournalUpgrade, SoDoesACommitWithMoreFields) {
+  pb::Commit present;
+  present.set_incarnation(1);
+  present.set_number(1);
   pb::Commit later = present;
   pb::Commit::GetReflection()->MutableUnknownFields(&later)->AddVarint(9999, 1);
-  for (const pb::Commit* commit : {&earlier, &present, &later}) {
+  for (const pb::Commit* commit : {&present, &later}) {
     UsedDisk node(1, kOldestDiskFormat);
     node.replace_log(*commit);
     if (commit == &present) {

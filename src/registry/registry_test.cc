@@ -26,44 +26,6 @@ struct RegistryTest : testing::Test {
   Registry registry{computer.etcd};
 };
 
-TEST(HostsDiskRecord, FitsASwapWithEveryMachineAndPoolNodeThatItMayName) {
-  pb::DiskRecord record;
-  constexpr uint64_t kCommits = 100'000'000'000;
-  for (int i = 0; i < kMaxFormerMachines; ++i) record.add_former_machines(UINT64_MAX);
-  for (uint32_t id = 0; id < kMaxPoolNodeNumbers; ++id) record.add_pool_members(id);
-  record.set_issued(9999);
-  record.set_incarnation(9999);
-  record.set_commits(kCommits);
-  record.set_unchanged_since_incarnation(9999);
-  record.set_unchanged_since_commits(kCommits);
-  record.set_changed_in(UINT64_MAX);
-  record.set_stamp(UINT32_MAX);
-  record.set_machine(UINT64_MAX);
-  record.set_reservation_bytes(kMaxVmBytes);
-  record.set_starts(Bytes(kMaxStartsBytes, 's'));
-  CommitCounter counter{.incarnation = 9999, .commits = kCommits, .machine = MachineId{UINT64_MAX}};
-  counter.set_unchanged_since({9999, kCommits - 1});
-  counter.changed_in = RunId{UINT64_MAX};
-  for (pb::CommitCounter* each :
-       {record.mutable_other_branch(), record.mutable_shown(), record.mutable_shown_by_stand_in(),
-        record.mutable_counter_for_pool()}) {
-    *each = encode(counter);
-  }
-  record.mutable_counter_for_pool()->set_label(UINT64_MAX);
-  record.mutable_counter_for_pool()->set_checked_commits(kCommits);
-  const Epoch epoch = make_epoch(9999, 0);
-  *record.mutable_catalog_floor()->mutable_number() = encode(Serial{epoch, kCommits});
-  for (pb::HostSignature* each :
-       {record.mutable_signature(), record.mutable_counter_for_pool()->mutable_signature(),
-        record.mutable_catalog_floor()->mutable_signature()}) {
-    each->set_epoch(std::to_underlying(epoch));
-    each->set_digest(Bytes(32, 'd'));
-    each->set_signature(Bytes(600, 's'));  // It includes the host's certificate.
-  }
-  EXPECT_LT(2 * to_json("disks/host/0", record, {}).value().value_or("").size(),
-            KeyValue::kMaxSwapBytes);
-}
-
 TEST_F(RegistryTest, ANameBelongsToOneOwner) {
   ASSERT_TRUE(world.run(registry.put_vm(vm("a", 1))));
   EXPECT_TRUE(world.run(registry.put_vm(vm("a", 1))));

@@ -172,7 +172,7 @@ TEST(FenceOfALaterBoot, CostsTheDiskThatWentBackWithItsMarker) {
   Computer& computer = script.host.computer();
   const Image old = computer.disk.durable();
   const auto marker = computer.rollback_marker.counter;
-  for (int restarts = 0; restarts < 2; ++restarts) {
+  for (int restarts = 0; restarts < 8; ++restarts) {
     script.host.kill();
     script.heal_and_read();
   }

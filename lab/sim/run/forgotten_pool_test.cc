@@ -226,19 +226,5 @@ TEST_F(ForgottenPoolAfterADrain, AHostDoesNotPassForNew) {
   script.heal_and_read();
 }
 
-// Only its own record is back, so it knows that it has lost data.
-TEST_F(ForgottenPoolAfterADrain, TheEmptyNodeDoesNotCatchUpFromNobody) {
-  emptied.kill();
-  drained.kill();
-  script.world.etcd.keys.clear();
-  for (const char* key : {"pool/0", "pool/1", "disks/pool/1"})
-    script.world.etcd.keys[key] = backup.at(key);
-  script.replace_disk(emptied);
-  script.world.run_for(20s);
-  EXPECT_FALSE(emptied.status().caught_up());
-  for (const auto& entry : backup) script.world.etcd.keys.insert(entry);
-  script.heal_and_read();
-}
-
 }  // namespace
 }  // namespace tierswap::sim

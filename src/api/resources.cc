@@ -89,7 +89,7 @@ Json vm_json(const pb::VmStatus& vm) {
           {"dram_bytes", vm.dram_pages() * kPageSize},
           {"local_bytes", vm.local_pages() * kPageSize},
           {"pool_bytes", vm.pool_pages() * kPageSize},
-          {"unconfirmed_bytes", vm.unconfirmed_pages() * kPageSize},
+          {"unconfirmed_bytes", 0},  // Clients of release 0.1.0 read it.
           {"uri", vm.has_sockets() ? nbd_uri(vm.spec().name(), vm.sockets().nbd()) : ""},
           {"nbd_socket", vm.sockets().nbd()},
           {"memory_socket", vm.sockets().memory()}};

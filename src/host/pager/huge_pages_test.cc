@@ -6,7 +6,8 @@
 #include <fstream>
 
 #include "attach/kernel_check.h"
-#include "host/pager/endpoint_fixture_test.h"
+#include "host/pager/linux_huge_pages.h"
+#include "host/pager/raw_guest_test.h"
 
 namespace tierswap {
 namespace {
@@ -157,6 +158,21 @@ TEST_F(HugePageTest, AVictimThatJoinsAPinnedHugePageWhileItIsSavedStays) {
   ASSERT_EQ(uint64_t{word(victim)}, 100 + victim);
   word(victim) = 100 + victim;
   expect_right();
+}
+
+TEST_F(HugePageTest, NoCollapseComesBetweenASplitAndItsPunch) {
+  const RawGuest guest(kPagesPerHugePage);
+  const Mapping other = Mapping::aligned(guest.memory, kHugePageSize).value();
+  std::ranges::fill(other.bytes(), 'x');
+  LinuxHugePages::Note note{};
+  const LinuxHugePages huge_pages(guest.memory, guest.faults, note, ::getpid());
+  EXPECT_TRUE(huge_pages.while_split({0, kPagesPerHugePage}, 7, [&] {
+    ::madvise(other.bytes().data(), kHugePageSize, MADV_COLLAPSE);
+    const Pin pin(other.bytes().data());
+    ::fallocate(guest.memory.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 7 * kPageSize,
+                kPageSize);
+  }));
+  EXPECT_FALSE(has_page(guest.memory, 7));
 }
 
 TEST_F(HugePageTest, AFreeClearsItsPartOfAPinnedHugePage) {

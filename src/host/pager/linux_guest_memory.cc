@@ -107,6 +107,8 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
     if (const Result<> mapped = memory->map_versions(fds[attach::kVersions]); !mapped)
       return fail(mapped);
   }
+  if (!memory->huge_pages_.can_split())
+    return fail(Code::unreachable, "the host daemon cannot make a pipe");
   if (const Result<> whole = memory->huge_pages_.finish_collapse(); !whole) return fail(whole);
   const PagerState& noted = memory->state();
   ResidentLimits limits{noted.entitlement, noted.minimum, noted.maximum, noted.weight};
@@ -274,7 +276,7 @@ Result<> LinuxGuestMemory::install(PageNo first, ByteView contents) {
 bool LinuxGuestMemory::protect(PageRange pages) {
   bool are_small = true;
   for_each_part(pages, [&](PageRange part) {
-    are_small &= seems_small_[part.first / kPagesPerHugePage] || split(range_around(part.first));
+    are_small &= seems_small_[part.first / kPagesPerHugePage] || while_split(part.first, [] {});
   });
   return are_small && faults_.set_protected(pages, true);
 }
@@ -303,9 +305,11 @@ Bytes LinuxGuestMemory::read(PageRange pages) const {
 std::vector<PageNo> LinuxGuestMemory::discard(PageRange pages) {
   std::vector<PageNo> staying;
   for_each_part(pages, [&](PageRange part) {
-    const std::scoped_lock lock(punching_);
-    if (part.count == kPagesPerHugePage || split_while_locked(range_around(part.first)))
+    if (part.count == kPagesPerHugePage) {
+      const std::scoped_lock lock(punching_);
       return punch(part);
+    }
+    if (while_split(part.first, [&] { punch(part); })) return;
     for (PageNo page = part.first; page < part.end(); ++page) {
       if (!is_saved(page)) zero(page);
       staying.push_back(page);
@@ -345,15 +349,18 @@ Result<> LinuxGuestMemory::collapse(PageRange range) {
 }
 
 bool LinuxGuestMemory::split(PageRange range) {
-  const std::scoped_lock lock(punching_);
-  return split_while_locked(range);
+  return while_split(range.first, [] {});
 }
 
-// khugepaged may collapse any range that has no hole, even just after it was found to be small.
-bool LinuxGuestMemory::split_while_locked(PageRange range) {
-  const bool is_small = !may_be_whole(range) || huge_pages_.split(range);
-  seems_small_[range.first / kPagesPerHugePage] = is_small;
-  return is_small;
+// khugepaged may collapse a range at any time, unless it has a hole.
+bool LinuxGuestMemory::while_split(PageNo present, const std::function<void()>& action) {
+  const std::scoped_lock lock(punching_);
+  const PageRange range = range_around(present);
+  const bool has_hole = !may_be_whole(range);
+  if (has_hole) action();
+  const bool is_split = has_hole || huge_pages_.while_split(range, present, action);
+  seems_small_[range.first / kPagesPerHugePage] = is_split;
+  return is_split;
 }
 
 bool LinuxGuestMemory::may_be_whole(PageRange range) const {

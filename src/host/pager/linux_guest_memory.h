@@ -111,7 +111,7 @@ class LinuxGuestMemory final : public GuestMemory {
   Result<> map_versions(const Fd& file);
   void set_may_be_present(PageRange pages, bool value) const;
   bool may_be_whole(PageRange range) const;
-  bool split_while_locked(PageRange range);
+  bool while_split(PageNo present, const std::function<void()>& action);
   void punch(PageRange pages);
   void zero(PageNo page);
   std::optional<std::vector<PageRange>> present_by_flags() const;

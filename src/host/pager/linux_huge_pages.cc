@@ -1,5 +1,6 @@
 #include "host/pager/linux_huge_pages.h"
 
+#include <fcntl.h>
 #include <linux/mman.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -33,6 +34,8 @@ LinuxHugePages::LinuxHugePages(const Fd& memory, const Userfaultfd& faults, Note
       unregistered_(note.range_plus_one),
       guest_(static_cast<int>(::syscall(SYS_pidfd_open, guest, 0))),
       support_(check_support()) {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) == 0) pipe_ = {Fd(ends[0]), Fd(ends[1])};
   // A daemon that had inherited this flag would take every huge page for small ones.
   ::prctl(PR_SET_THP_DISABLE, 0, 0, 0, 0);
 }
@@ -83,21 +86,39 @@ Result<> LinuxHugePages::finish_collapse() {
   return {};
 }
 
+// A collapse gives up at a page that has one more reference, which a pipe holds here. The range is
+// checked only after that, since a collapse may end at any time before.
+bool LinuxHugePages::while_split(PageRange range, PageNo present,
+                                 const std::function<void()>& action) const {
+  for (int tries = 0;; ++tries) {
+    auto offset = static_cast<loff_t>(present * kPageSize);
+    if (::splice(memory_.get(), &offset, pipe_[1].get(), nullptr, 1, 0) != 1) return false;
+    const bool is_split = is_small(range);
+    if (is_split) action();
+    char byte = 0;
+    ensure(::read(pipe_[0].get(), &byte, 1) == 1, "a pipe gives back what it holds");
+    if (is_split || tries == tuning::kMaxSplitTries) return is_split;
+    try_split(range);
+  }
+}
+
 // MADV_COLD splits a huge page if it covers a part of it, finds that part mapped, and no other
 // process maps any. It does not say whether it did. Any other reference to the page defeats it,
 // even that of a thread which is just faulting on it.
-bool LinuxHugePages::split(PageRange range) const {
-  for (int tries = 0; !is_small_or_split_alias(range); ++tries) {
-    if (tries == tuning::kMaxSplitTries) return false;
-    advise_guest({range.first, 1}, MADV_COLD);
-    advise_guest({range.first + 1, range.count - 1}, MADV_COLD);
-  }
-  return true;
+void LinuxHugePages::try_split(PageRange range) const {
+  advise_guest({range.first, 1}, MADV_COLD);
+  advise_guest({range.first + 1, range.count - 1}, MADV_COLD);
+  if (!has_page(memory_, range.first)) return;
+  const Result<Mapping> alias = Mapping::aligned(memory_, kHugePageSize, range.first * kPageSize);
+  if (!alias) return;
+  ::munlock(alias->as<char>(), kHugePageSize);  // The daemon locks all that it maps.
+  ::madvise(alias->as<char>(), kPageSize, MADV_POPULATE_WRITE);
+  ::madvise(alias->as<char>(), kPageSize, MADV_COLD);
 }
 
 // In a new mapping, the first touch of a huge page maps all of it. So the range is small only if
 // every touch faults. An unprivileged daemon has no more direct way to find out.
-bool LinuxHugePages::is_small_or_split_alias(PageRange range) const {
+bool LinuxHugePages::is_small(PageRange range) const {
   for (PageNo page = range.first; page < range.end(); page += kProbeStridePages) {
     if (!has_page(memory_, page)) return true;  // A touch would fill it.
   }
@@ -108,10 +129,7 @@ bool LinuxHugePages::is_small_or_split_alias(PageRange range) const {
     // It stores nothing. A fault for reading would map the page's neighbours too.
     if (::madvise(alias->as<char>(page * kPageSize), kPageSize, MADV_POPULATE_WRITE) != 0)
       return errno == EHWPOISON;  // The kernel splits a huge page that has a memory error.
-    if (faults_of_this_thread() > before) continue;
-    ::munlock(alias->as<char>(), kHugePageSize);  // The daemon locks all that it maps.
-    ::madvise(alias->as<char>(), kPageSize, MADV_COLD);
-    return false;
+    if (faults_of_this_thread() == before) return false;
   }
   return true;
 }

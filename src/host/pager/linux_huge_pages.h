@@ -5,7 +5,9 @@
 // taken the host's lock. See journal/450.
 #pragma once
 
+#include <array>
 #include <atomic>
+#include <functional>
 
 #include "attach/userfaultfd.h"
 
@@ -30,18 +32,24 @@ class LinuxHugePages {
   // Also for one that the last daemon left unfinished. No hole may be made until it has succeeded.
   Result<> finish_collapse();
 
-  // Whether the range is now in small pages. Nothing may make a hole in it meanwhile.
-  [[nodiscard]] bool split(PageRange range) const;
+  // Splits the range, and runs `action` while not even khugepaged can collapse it. False, with
+  // nothing run, if it cannot be split. `present` is one of its pages. One thread at a time may
+  // call this, and only `action` may make a hole in the range meanwhile.
+  [[nodiscard]] bool while_split(PageRange range, PageNo present,
+                                 const std::function<void()>& action) const;
+  bool can_split() const { return bool{pipe_[0]}; }  // False at the limit on open files.
 
  private:
   Result<> check_support() const;
   bool advise_guest(PageRange pages, int advice) const;
-  bool is_small_or_split_alias(PageRange range) const;
+  bool is_small(PageRange range) const;
+  void try_split(PageRange range) const;
 
   const Fd& memory_;
   const Userfaultfd& faults_;
   std::atomic_ref<uint32_t> unregistered_;
   Fd guest_;
+  std::array<Fd, 2> pipe_;
   Result<> support_;
 };
 

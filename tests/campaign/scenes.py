@@ -19,7 +19,7 @@ from tests.campaign.campaign import Campaign
 from tests.campaign.clients import Disk, Guest, within
 from tests.campaign.faults.common import both_ways, change_disk, stop
 from tests.campaign.faults.intruders import LEASE_WAIT_S
-from tests.campaign.history import MIB, PAGE, READ, TRIM, WRITE
+from tests.campaign.history import MIB, PAGE, READ, TRIM, WRITE, Vm
 from tests.campaign.node import address_of
 from tests.campaign.tools import now, until
 from tests.harness.node import copy_folder
@@ -99,6 +99,13 @@ class Stage:
 
     def pool_pages(self, vm):
         return self.ask("vm", "show", vm.name)["pool_bytes"] // PAGE
+
+    def found_in_pool(self, vm: Vm, pages: range) -> list[int]:
+        """Those of the pages whose reads wait while the pool is out of reach."""
+        with self.cut((self.host, node) for node in self.pool):
+            waiting = [read.page for read in self.within(3, vm, READ, pages) if read.error is None]
+        self.settle(30)
+        return waiting
 
     def refuses_to_start(self, node):
         def image():
@@ -187,9 +194,10 @@ def without_a_third_record(s):
     cold = s.full_vm("cold", 3000)
     time.sleep(2)
     local = s.full_vm("local", 64)
+    in_pool = s.found_in_pool(cold, range(0, cold.pages, 50))[:8]
     for member in s.etcd:
         member.kill()
-    writes = s.within(30, cold, WRITE, range(8))
+    writes = s.within(30, cold, WRITE, in_pool)
     s.expect("P109", outcomes(writes) == {"ENOSPC": 8}, f"overwrites of pool pages are refused: {outcomes(writes)}")
     s.expect("P15", all(w.done - w.sent >= 9.9 for w in writes), "only after the timeout")
     s.expect("P78", until(lambda: s.oversight.shows("NO_THIRD_RECORD", s.host), 30), "status says why")
@@ -200,7 +208,7 @@ def without_a_third_record(s):
     for member in s.etcd:
         member.start()
     s.settle(60)
-    got = outcomes(s.within(30, cold, WRITE, range(8)))
+    got = outcomes(s.within(30, cold, WRITE, in_pool))
     s.expect("P24", got == {"ok": 8}, f"with etcd they are taken again: {got}")
 
 

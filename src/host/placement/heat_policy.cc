@@ -1,6 +1,5 @@
 #include "host/placement/heat_policy.h"
 
-#include <cmath>
 #include <ranges>
 
 #include "host/placement/lrfu_set.h"
@@ -15,9 +14,6 @@ namespace {
 
 // The shorter bound orders pages as LRU does. Beyond the longer, little more is gained.
 constexpr HalfLife::Bounds kHalfLifeTurnovers{0.5, 2};
-// Neighbours serve short runs better, so a stream of addresses pays this much nearer the full
-// price.
-constexpr float kStreamCaution = 0.25;
 
 // A miss that no stream of addresses explains goes to the next two prefetchers, and one that none
 // of the three explains to the last.
@@ -36,7 +32,7 @@ class GuestPrefetcher final : public Prefetcher {
   uint32_t on_miss(PageNo page, float price, std::vector<PageNo>& wanted) override {
     const size_t first = wanted.size();
     const uint32_t used_neighbours = neighbours_.check_probes(page);
-    uint32_t used = streams_.on_miss(page, std::lerp(price, 1.F, kStreamCaution), wanted);
+    uint32_t used = streams_.on_miss(page, price, wanted);
     if (used == 0 && wanted.size() == first && temporal_.was_ever_logged(page)) {
       used += regions_.on_miss(page, price, wanted);
       used += temporal_.on_miss(page, price, wanted);

@@ -12,12 +12,15 @@ constexpr uint32_t kMaxBlockPages = 512;
 constexpr uint32_t kMinBlocks = 32;
 // Victims come from this share of the resident pages. A smaller share means a longer search.
 constexpr uint32_t kResidentPerCandidate = 32;
-// A prefetch counts as a use. But it may be a wrong guess, and a right one can be made again, so
-// the page is then ranked as if this much time had passed.
+// A prefetched page is cheap to fetch again, so it is ranked as if it had been used this long ago.
 constexpr float kPrefetchAgeTurnovers = 0.5;
+// But if it was last used this recently, the prefetch counts as a use. Otherwise an array that
+// would fit, and is read in order, could be evicted and prefetched without end.
+constexpr float kRefaultTurnovers = 2;
 // Resident pages that are scanned for each that comes in. Each may cost a minor fault, which only a
 // saved miss repays. At less than one, pages could not all be scanned before they must leave.
-constexpr float kScansPerArrival = 2;
+constexpr float kScansPerMiss = 2;
+constexpr float kScansPerPrefetch = 1;
 // The clock starts so late that a key of zero stands for no use at all.
 constexpr uint32_t kFirstTick = 1 << 12;
 
@@ -50,15 +53,19 @@ void LrfuSet::restore(PageNo page) {
 }
 
 void LrfuSet::add(PageNo page, Need need) {
-  count_use(pages_[page]);
-  if (need == Need::prefetch) pages_[page].lead -= ticks(kPrefetchAgeTurnovers);
+  if (need != Need::prefetch || pages_[page].key() >= now_ - ticks(kRefaultTurnovers)) {
+    count_use(pages_[page]);
+  } else {
+    pages_[page] = {.last_use = now_, .lead = -ticks(kPrefetchAgeTurnovers)};
+  }
   pages_[page].state = State::arrived;
   ++resident_;
   ++blocks_[page / block_pages_].resident;
   ++resident_by_key_[pages_[page].rank()];
   // Scans that were not done in time are not made up for: in quick succession they show nothing.
   const uint32_t max_credit = resident_ / 8 + block_pages_;
-  scan_credit_ = std::min(scan_credit_ + kScansPerArrival, static_cast<float>(max_credit));
+  const float earned = need == Need::prefetch ? kScansPerPrefetch : kScansPerMiss;
+  scan_credit_ = std::min(scan_credit_ + earned, static_cast<float>(max_credit));
 }
 
 void LrfuSet::advance_clock() {

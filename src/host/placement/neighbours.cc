@@ -1,6 +1,6 @@
 #include "host/placement/neighbours.h"
 
-#include <algorithm>
+#include <cmath>
 
 namespace tierswap {
 namespace {
@@ -44,8 +44,8 @@ void Neighbours::settle(Probe& probe, bool was_missed) {
   context.missed /= 2;
 }
 
-// Probes see only the uses that come at once, and about as many come later. So the bar is the
-// square of the price: half of it on an idle host, and nearly all of it on a busy one.
+// Probes see only the uses that come at once, and more come later. So the bar is below the price:
+// 0.35 on an idle host, and 0.85 on a busy one.
 void Neighbours::choose(PageNo missed, float price, std::vector<PageNo>& wanted) {
   for (size_t index = 0; index < kOffsets.size(); ++index) {
     const int64_t page = int64_t{missed} + kOffsets[index];
@@ -54,7 +54,7 @@ void Neighbours::choose(PageNo missed, float price, std::vector<PageNo>& wanted)
     Context& context = contexts_[id];
     const float chance = static_cast<float>(context.missed) /
                          (static_cast<float>(context.probes) + kPriorFailedProbes);
-    if (chance > price * price && context.fetched < kFetchesPerProbe) {
+    if (chance > price * std::sqrt(price) && context.fetched < kFetchesPerProbe) {
       ++context.fetched;
       wanted.push_back(page);
     } else {

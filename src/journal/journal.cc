@@ -39,6 +39,13 @@ void Journal::write_marker() {
   machine_.rollback_marker.write(marker);
 }
 
+Task<> Journal::erase_marker() {
+  is_halting_ = true;
+  wake_.notify();
+  while (sealed_commits_ < counter_.commits) co_await sealed_.wait();
+  machine_.rollback_marker.erase();
+}
+
 Task<Result<>> Journal::check_disk() const {
   return check_still_there(machine_.nvm, start_marks_, counter_.commits);
 }
@@ -99,7 +106,7 @@ Task<> Journal::await_work() {
   while (!has_work_) {
     if (superblock_.durable_commits() >= counter_.commits) {
       co_await wake_.wait();
-    } else if (machine_.loop.now() < seal_at) {
+    } else if (machine_.loop.now() < seal_at && !is_halting_) {
       co_await wake_.wait(seal_at);
     } else {
       co_await persist(seal_last_commit(/*is_with_next_commit=*/false));
@@ -123,8 +130,9 @@ bool Journal::needs_extents_back() const {
 // Only a seal ties the rollback marker to a new incarnation, and only this process's own commits
 // have a stamp that a later seal could name.
 bool Journal::must_seal_at_once(const Batch& batch) const {
-  return batch.is_sealed_at_once || (!is_witnessed_ && !batch.commit.data().empty()) ||
-         incarnation_ != counter_.incarnation || stamp_ == 0;
+  return batch.is_sealed_at_once || is_halting_ ||
+         (!is_witnessed_ && !batch.commit.data().empty()) || incarnation_ != counter_.incarnation ||
+         stamp_ == 0;
 }
 
 Task<> Journal::commit(Batch batch) {
@@ -186,6 +194,8 @@ Task<> Journal::persist(std::vector<NvmWrite> writes, std::vector<Surroundings> 
   // After a failed sync the kernel may have dropped the data, and would call the next sync a
   // success.
   if (!persisted) co_await machine_.loop.halt("NVM write failed: " + persisted.error().message);
+  sealed_commits_ = superblock_.durable_commits();
+  sealed_.notify();
 }
 
 // All earlier commits are applied and this one's changes are not, so the pieces go before them.

@@ -105,6 +105,9 @@ class Journal {
   // Any other can show that the disk is old, but says nothing of what has followed its last commit.
   bool has_own_marker() const;
   void write_marker();  // As each commit does.
+  // For a node that halts as soon as this returns. The marker may be the only proof of the last
+  // commit, so that is sealed first, and so is any commit that is acknowledged meanwhile.
+  Task<> erase_marker();
   // After start(). Fails if the device is no longer the disk that it has been writing to.
   Task<Result<>> check_disk() const;
   // For both, see journal/sent_note.h.
@@ -232,7 +235,10 @@ class Journal {
   std::vector<ExtentId> last_written_;
   uint64_t written_bytes_ = 0;
   std::function<void()> on_extents_freed_;
+  uint64_t sealed_commits_ = 0;  // As the disk is known to have it.
+  bool is_halting_ = false;
   Signal wake_;
+  Signal sealed_{machine_.loop};
   Scope scope_;
 };
 

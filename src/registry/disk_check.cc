@@ -343,7 +343,7 @@ Task<bool> DiskCheck::publish_counter(std::optional<pb::RollCall> note, int retr
   }
   if (record.issued() > incarnation_ || is_issued_twice || *has_successor || held > disk ||
       is_from_backup) {
-    machine_.rollback_marker.erase();  // It must not confirm this disk at the next start.
+    co_await journal_.erase_marker();  // It must not confirm this disk at the next start.
     co_await machine_.loop.halt(fmt::format(
         "another process has served as {} since this disk did, or has started on another disk; "
         "run only one of them",

@@ -225,6 +225,32 @@ TEST_F(ManyMachines, AlsoIfOnlyTheRegistryKnowsOfAny) {
   EXPECT_TRUE(is_refused(id_of(0)));
 }
 
+// The node hears of its successor during a commit, between two, or just after its last.
+TEST_F(DiskCheckTest, ANodeThatErasesItsMarkerHasSealedWhatItAcknowledged) {
+  for (Duration pause{}; pause < 40ms; pause = 2 * pause + 10us) {
+    start();
+    world.run_for(100ms);
+    ASSERT_TRUE(
+        world.run(Registry(computer.etcd).update_disk("host/0", [&](pb::DiskRecord& record) {
+          record.set_issued(record.issued() + 1);
+          sign(computer.signer, record);
+        })));
+    {
+      Scope committing;
+      committing.spawn([](Journal& log, Loop& loop, Duration rest) -> Task<> {
+        for (;; co_await loop.sleep(rest)) co_await log.durable();
+      }(*journal, computer.process, pause));
+      world.run_for(2s);
+      ASSERT_TRUE(computer.process.halted());
+    }
+    EXPECT_FALSE(computer.rollback_marker.counter);
+    const Bytes sector = computer.disk.durable().read(0, kSectorSize);
+    pb::Superblock superblock;
+    ASSERT_TRUE(superblock.ParseFromString(sector.substr(24, load<uint64_t>(sector.substr(8)))));
+    EXPECT_GE(superblock.durable_commits(), journal->counter().commits) << pause.count();
+  }
+}
+
 TEST_F(DiskCheckTest, ASuccessorHaltsTheNode) {
   start();
   world.run_for(100ms);

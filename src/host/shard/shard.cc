@@ -761,7 +761,7 @@ Task<> Shard::Parts::step_down(Epoch superseded_by, bool is_disk_old) {
   if (start_state.recovering()) journal.set_unchanged_since({});
   start_state.set_superseded_by(incarnation_of(superseded_by));
   co_await record_start_state(start_state);
-  machine.rollback_marker.erase();
+  co_await journal.erase_marker();
   co_await machine.loop.halt("another daemon has taken over this host's VMs");
 }
 

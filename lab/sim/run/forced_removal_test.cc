@@ -149,7 +149,8 @@ struct MoveToADeadNode : RiskOfADeadNode {
 void MoveToADeadNode::TestBody() {
   PoolServer& added = cluster.add_pool_node();
   added.start();
-  const uint64_t evenly = node(0).status().used_bytes() * 3 / 4;
+  uint64_t evenly = 0;
+  for (const uint32_t n : {0, 1, 2}) evenly += node(n).status().used_bytes() / 4;
   ASSERT_TRUE(world.run_until([&] { return node(1).status().used_bytes() < evenly * 9 / 8; }));
   added.kill();
   node(0).kill();

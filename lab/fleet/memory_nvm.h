@@ -18,10 +18,14 @@ class MemoryNvm final : public Nvm {
   Future<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
   // Leaves every read to read().
   void read_here(std::span<NvmRead> /*reads*/, Callback meanwhile) override { meanwhile(); }
-  Future<Result<>> persist(std::vector<NvmWrite> writes) override;
+  Future<Result<>> persist(std::vector<NvmWrite> writes) override { return copy_in(writes); }
+  Future<Result<>> persist_shared(std::shared_ptr<const std::vector<NvmWrite>> writes) override {
+    return copy_in(*writes);
+  }
 
  private:
   std::span<char> range(uint64_t offset, uint64_t length) const;
+  Future<Result<>> copy_in(const std::vector<NvmWrite>& writes);
 
   Loop& loop_;
   AnonymousMemory memory_;

@@ -23,6 +23,8 @@ class Demoter {
     return pool_room_.takes_uploads() || (pool_room_.is_reachable() && refiller_.has_gaps());
   }
   bool is_refilling() const { return refiller_.is_active(); }
+  // Whether pages leave so fast that it empties whole extents.
+  bool is_in_storm() const { return bytes_per_second() >= tuning::kRateToDemoteAll; }
   // Swap-outs wait, and the cleaner finds no room. Whole extents are then demoted, however many
   // bytes seem to be spare.
   void hurry();
@@ -42,7 +44,6 @@ class Demoter {
 
   Task<> demotion_loop();
   double bytes_per_second() const;
-  bool is_in_storm() const { return bytes_per_second() >= tuning::kRateToDemoteAll; }
   uint64_t batch_bytes() const;
   Task<Choice> choose(double cold_share);
   Candidate inspect(const LocalLog::Extent& extent);
@@ -60,7 +61,7 @@ class Demoter {
   MoverStats& stats_;
   std::minstd_rand random_;
   bool is_hurried_ = false;
-  FadingSum chosen_bytes_{tuning::kDemotionRateTime};
+  FadingSum demoted_lately_{tuning::kDemotionRateTime};
   uint64_t leaving_bytes_ = 0;
   size_t extents_in_memory_ = 0;
   std::set<ExtentId>

@@ -94,8 +94,7 @@ std::optional<Cleaner::Victim> Cleaner::choose(uint32_t wanted_length) {
     best_score = score;
     best = {extent.id, extent.close_sequence, free + cached, wanted_length};
   }
-  uint32_t divisor = is_urgent ? tuning::kUrgentGainDivisor : tuning::kMinGainDivisor;
-  if (demoter_.is_in_storm() && demoter_.can_demote()) divisor = tuning::kStormGainDivisor;
+  const uint32_t divisor = is_urgent ? tuning::kUrgentGainDivisor : tuning::kMinGainDivisor;
   return best && best->gain >= local_.extent_bytes() / divisor ? best : std::nullopt;
 }
 

@@ -23,8 +23,6 @@ class Demoter {
     return pool_room_.takes_uploads() || (pool_room_.is_reachable() && refiller_.has_gaps());
   }
   bool is_refilling() const { return refiller_.is_active(); }
-  // Whether pages leave so fast that it empties whole extents.
-  bool is_in_storm() const { return bytes_per_second() >= tuning::kRateToDemoteAll; }
   // Swap-outs wait, and the cleaner finds no room. Whole extents are then demoted, however many
   // bytes seem to be spare.
   void hurry();
@@ -44,6 +42,8 @@ class Demoter {
 
   Task<> demotion_loop();
   double bytes_per_second() const;
+  // Whether pages leave so fast that it empties whole extents.
+  bool is_in_storm() const { return bytes_per_second() >= tuning::kRateToDemoteAll; }
   uint64_t batch_bytes() const;
   Task<Choice> choose(double cold_share);
   Candidate inspect(const LocalLog::Extent& extent);

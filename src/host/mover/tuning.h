@@ -15,8 +15,6 @@ constexpr size_t kCleanerCandidates = 64;
 // the second applies.
 constexpr uint32_t kMinGainDivisor = 32;
 constexpr uint32_t kUrgentGainDivisor = 128;
-// In a storm the demoter frees whole extents, for less work than sweeps that gain less than this.
-constexpr uint32_t kStormGainDivisor = 2;
 // A sweep keeps the swap-cache copies if at least this part of the extent is free without them.
 constexpr uint32_t kKeepCopiesDivisor = 8;
 // An extent is evacuated if its free bytes are more than this many times those that records fit.

@@ -45,6 +45,7 @@ The tenants' fault p99 in that `surge` was 1.4 and 1.1 ms.
 `bench fleet --hosts 4 --pool-nodes 4 --storm` finished 0.45 to 0.89 of its work within a second, at 91,000 to 116,000 pages a second, on the shared machine. Its NVM in memory copies on the loop, which a daemon's file does not.
 
 `storm-half-room`, once on the shared machine: nothing refused, swap-out p99.9 41 ms and longest 43 ms, grant p99 8.9 ms, the bystanders' fault p99 2.1 ms. It offers only 52,000 pages a second, so it shows the buffer and not the rate.
+`storm-buffered`, on 6 cores while that machine was far busier, refused nothing either: 119 ms, 158 ms, 24 ms and 2.4 ms.
 
 ## What did not help
 
@@ -54,6 +55,7 @@ The tenants' fault p99 in that `surge` was 1.4 and 1.1 ms.
 | Workers waking each other, in place of the loop | 14% against 18%, in a run with less stolen time. On the idle VM the disk hid the answer |
 | Eight arenas and a background thread in jemalloc | 15% against 18%, within the drift |
 | No sweeps that gain less than half an extent in a storm | `bench fleet` stored 5 to 19% fewer pages, in three pairs of runs |
+| Judging a storm by the bytes stored, and not by those chosen | No gain was measured, and a simulated host did 905 of 1,000 writes five seconds after an overload, where its test wants 950. Why is not known |
 
 A wrong guess: on the shared machine the loop waited for a core 40% of the time, beside four idle ones, and the first two options went after that. On the idle VM it waited 0%.
 

@@ -104,7 +104,7 @@ Task<> Demoter::demotion_loop() {
 }
 
 double Demoter::bytes_per_second() const {
-  return static_cast<double>(demoted_lately_.get(loop_.now())) / seconds(tuning::kDemotionRateTime);
+  return static_cast<double>(chosen_bytes_.get(loop_.now())) / seconds(tuning::kDemotionRateTime);
 }
 
 // Smaller segments would lose much to rounding, and have to be merged once the pool is short.
@@ -174,6 +174,7 @@ Demoter::Candidate Demoter::inspect(const LocalLog::Extent& extent) {
 
 Task<> Demoter::demote(Choice choice) {
   leaving_bytes_ += choice.bytes;
+  chosen_bytes_.add(choice.bytes, loop_.now());
   extents_in_memory_ += choice.extents.size();
   excluded_.insert(choice.extents.begin(), choice.extents.end());
   MoveBatch batch;
@@ -191,7 +192,6 @@ Task<> Demoter::demote(Choice choice) {
       stats_.pingpong_bytes += 2 * record.bytes.size();
   }
   stats_.demoted_bytes += 2 * written;
-  demoted_lately_.add(written, loop_.now());
   const bool had_candidates = !batch.records.empty();
   batch = {};
   if (written > 0) {

@@ -42,7 +42,6 @@ class Demoter {
 
   Task<> demotion_loop();
   double bytes_per_second() const;
-  // Whether pages leave so fast that it empties whole extents.
   bool is_in_storm() const { return bytes_per_second() >= tuning::kRateToDemoteAll; }
   uint64_t batch_bytes() const;
   Task<Choice> choose(double cold_share);
@@ -61,7 +60,7 @@ class Demoter {
   MoverStats& stats_;
   std::minstd_rand random_;
   bool is_hurried_ = false;
-  FadingSum demoted_lately_{tuning::kDemotionRateTime};
+  FadingSum chosen_bytes_{tuning::kDemotionRateTime};
   uint64_t leaving_bytes_ = 0;
   size_t extents_in_memory_ = 0;
   std::set<ExtentId>

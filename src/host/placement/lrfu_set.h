@@ -56,6 +56,7 @@ class LrfuSet final : public ResidentSet {
   void count_use(Page& page) const;
   void uncount(uint32_t key);
   void remove(PageNo page);
+  void top_up_candidates();
   uint32_t highest_key_to_evict() const;
   uint32_t next_block(uint32_t first, uint32_t highest_rank) const;
   void update_lowest_rank(uint32_t block);
@@ -74,6 +75,9 @@ class LrfuSet final : public ResidentSet {
   float scan_credit_ = 0;  // In resident pages.
   uint32_t scan_block_ = 0;
   PageNo eviction_hand_ = 0;
+  // So many resident pages rank at or below this key. Zero if they must be counted again.
+  uint32_t candidates_ = 0;
+  uint32_t highest_candidate_key_ = 0;
 };
 
 }  // namespace tierswap

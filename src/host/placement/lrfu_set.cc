@@ -59,6 +59,7 @@ void LrfuSet::add(PageNo page, Need need) {
     pages_[page] = {.last_use = now_, .lead = -ticks(kPrefetchAgeTurnovers)};
   }
   pages_[page].state = State::arrived;
+  candidates_ = 0;
   ++resident_;
   ++blocks_[page / block_pages_].resident;
   ++resident_by_key_[pages_[page].rank()];
@@ -99,6 +100,7 @@ void LrfuSet::erase(PageNo page) {
 }
 
 void LrfuSet::uncount(uint32_t key) {
+  candidates_ = 0;
   const auto count = resident_by_key_.find(key);
   if (--count->second == 0) resident_by_key_.erase(count);
 }
@@ -112,7 +114,9 @@ void LrfuSet::remove(PageNo page) {
 
 std::optional<PageNo> LrfuSet::evict() {
   if (resident_ == 0) return std::nullopt;
-  const uint32_t highest = highest_key_to_evict();
+  top_up_candidates();
+  const uint32_t highest = highest_candidate_key_;
+  const uint32_t other_candidates = candidates_ - 1;
   for (PageNo page = eviction_hand_;; ++page) {
     if (page == page_count_ || page % block_pages_ == 0) {
       if (page > 0) update_lowest_rank((page - 1) / block_pages_);
@@ -120,18 +124,21 @@ std::optional<PageNo> LrfuSet::evict() {
     }
     if (pages_[page].state == State::absent || pages_[page].rank() > highest) continue;
     remove(page);
+    candidates_ = other_candidates;
     eviction_hand_ = page + 1;
     return page;
   }
 }
 
-// At least a share of the resident pages is at or below it, which bounds the average search.
-uint32_t LrfuSet::highest_key_to_evict() const {
-  auto count = resident_by_key_.begin();
-  for (uint32_t found = count->second; found <= resident_ / kResidentPerCandidate;) {
-    found += (++count)->second;
+// Candidates are at least a share of the resident pages, which bounds the average search. The
+// victims of one batch share the counting.
+void LrfuSet::top_up_candidates() {
+  auto count = candidates_ == 0 ? resident_by_key_.begin()
+                                : resident_by_key_.upper_bound(highest_candidate_key_);
+  for (; candidates_ <= resident_ / kResidentPerCandidate; ++count) {
+    candidates_ += count->second;
+    highest_candidate_key_ = count->first;
   }
-  return count->first;
 }
 
 // The next that may have a resident page of at most that rank. There must be such a page. A large

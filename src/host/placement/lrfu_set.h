@@ -57,7 +57,6 @@ class LrfuSet final : public ResidentSet {
   void uncount(uint32_t key);
   void remove(PageNo page);
   void top_up_candidates();
-  uint32_t highest_key_to_evict() const;
   uint32_t next_block(uint32_t first, uint32_t highest_rank) const;
   void update_lowest_rank(uint32_t block);
 

@@ -270,7 +270,7 @@ Task<> Shard::Parts::step_down(bool is_disk_old, std::string reason) {
     start_state.set_is_mixed(true);
     co_await commit_start_state();
   }
-  machine.rollback_marker.erase();
+  co_await journal.erase_marker();
   co_await machine.loop.halt(std::move(reason));
 }
 

@@ -52,6 +52,14 @@ The model still judges every read.
 | `ReplacedMachine` | A blank disk gets the other of the two refusals. Both state the cost |
 | `UnusableEvidenceTest`, `JournalUpgrade.SoDoesACommit…` | They spoil the new fields. A commit has no stamp to lack |
 
+## On processes
+
+| Test in `tests/recovery` | Change |
+|---|---|
+| `…a_rebooted_host_needs_two_of_its_witnesses…` | It starts with any two of eight nodes down, not three: three may be its witnesses. It waits with seven down |
+| `…after_four_disks_are_lost_at_once…` | A third pool disk, since two now leave a proved catalog |
+| `…status_names_the_node_that_holds_up_the_roll_call` | Two nodes are down, since a majority ends a running host's roll call. Pool nodes have none |
+
 ## The simulated operator
 
 It may trust or empty a disk once two pool nodes have been lost or drained since the cluster last healed, and trust a catalog after three, a restore of etcd counting as one. It no longer discards pages for a forgotten refusal.

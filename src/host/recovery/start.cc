@@ -27,10 +27,11 @@ constexpr auto kWasReplaced =
     "daemon there can go on reading old pages";
 constexpr auto kRanElsewhere =
     "this host last ran on another machine, or this one has a new name, and nothing shows that its "
-    "daemon has stopped. Nothing was changed elsewhere. Stop that daemon or switch its machine "
-    "off, and start this one once with --take-over, which gives up every page that is neither on "
-    "this disk nor in the pool. If it still runs, clients that stay connected to it can go on "
-    "reading old pages";
+    "daemon has stopped. Nothing was changed elsewhere. Perhaps this machine was replaced by that "
+    "one. Disable this service if so. Otherwise stop that daemon or switch its machine off, and "
+    "start this one once with --take-over, which gives up every page that is neither on this disk "
+    "nor in the pool. If it still runs, clients that stay connected to it can go on reading old "
+    "pages";
 constexpr auto kMoveWithoutPool =
     ". If the host has no pool, only etcd knows of the move, so wipe the other machine's disk: it "
     "could serve old pages if etcd's disks ever go back";

@@ -157,10 +157,9 @@ bool may_hold_lease(const HostMachine& own, const pb::LedgerHead& head) {
 
 Verdict::Doubt doubt_about_catalog(const Findings& found, bool is_restored) {
   using enum Verdict::Doubt;
-  if (found.catalog < found.floor ||
-      found.lost + !found.is_root_current >= tuning::kWitnessesPerDrop)
-    return lost;
-  if (is_restored) return restore;
+  if (found.catalog < found.floor) return lost;
+  if (is_restored) return restore;  // Its set may be so old that its losses mean nothing.
+  if (found.lost + !found.is_root_current >= tuning::kWitnessesPerDrop) return lost;
   return is_legacy(found.top) ? upgrade : none;
 }
 

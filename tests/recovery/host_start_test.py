@@ -258,13 +258,13 @@ class ReplacedMachineTest(HostStart):
 
 
 class RebootTest(HostStart):
-    def test_a_rebooted_host_needs_a_majority_of_the_pool_or_an_operator(self):
+    def test_a_rebooted_host_needs_two_of_its_witnesses_or_an_operator(self):
         self.start(64, pool_nodes=8, host_nvm="16MiB", pool_node_nvm="16MiB")
-        self.cluster.kill("pool/0", "pool/1", "pool/2")
+        self.cluster.kill("pool/0", "pool/1")
         self.reboot()
         self.assertEqual(set(self.versions()), {1})
 
-        self.cluster.kill("pool/3")
+        self.cluster.kill(*(f"pool/{number}" for number in range(2, 7)))
         self.reboot()
         self.waits_for("tierswap host trust-disk 0")
         self.cluster.kill("etcd/0")
@@ -365,11 +365,11 @@ class RetiredUnstartedNodeTest(LossesThenRetirement):
 
 
 class UnprovablePagesTest(HostStart):
-    def test_after_three_disks_are_lost_at_once_only_an_operator_deletes_what_survives(self):
+    def test_after_four_disks_are_lost_at_once_only_an_operator_deletes_what_survives(self):
         self.start(4096, pool_nodes=4, host_nvm="8MiB", pool_node_nvm="64MiB")
         self.settle()
-        self.lose_disk(HOST, "pool/0", "pool/1")
-        self.cluster.restart(HOST, "pool/0", "pool/1")
+        self.lose_disk(HOST, "pool/0", "pool/1", "pool/2")
+        self.cluster.restart(HOST, "pool/0", "pool/1", "pool/2")
         self.waits_for("tierswap host discard-pages 0")
         explained = self.cluster.command("host", "discard-pages", 0, check=False)
         self.assertNotEqual(explained.returncode, 0)

@@ -70,15 +70,16 @@ class Orders(RestoreTest):
     def test_status_names_the_node_that_holds_up_the_roll_call(self) -> None:
         self.start(256)
         backup = self.cluster.snapshot("etcd/0")
-        self.cluster.kill("pool/2")
+        self.cluster.kill("pool/1", "pool/2")
         self.restore_etcd(backup)
 
         def waiting() -> dict[str, Any]:
             problems = self.cluster.status()["problems"]
-            return {it["node"]: it for it in problems if it["code"] == "ETCD_RESTORED" and it["detail"].endswith("waits for pool/2")}
+            return {it["node"]: it for it in problems if it["code"] == "ETCD_RESTORED" and it["detail"].endswith("pool/1 and pool/2")}
 
-        wait_until(lambda: set(waiting()) == {HOST, "pool/0", "pool/1"}, self.cluster.logs)
+        wait_until(lambda: set(waiting()) == {HOST}, self.cluster.logs)
         self.assertIn("tierswap pool rm", waiting()[HOST]["advice"])
+        self.cluster.restart("pool/1")
         self.write_all(2)
         self.cluster.restart("pool/2")
         self.cluster.wait_healthy()

@@ -188,6 +188,11 @@ TEST(Verdict, AnOldDiskRecoversFromACatalogThatIsProvedTheNewest) {
        Doubt::lost},
       {"a silent node may have a copy", Scene().disk_at({}).emptied({0, 1, 2}).silent({4}), recover,
        Obstacle::pool, Doubt::lost},
+      {"a restore of an old set",
+       Scene().disk_at({}).gone({0, 1}).restored(),
+       recover,
+       {},
+       Doubt::restore},
       {"a restore", Scene().disk_at({}).restored(), recover, {}, Doubt::restore},
       {"an upgrade", Scene().disk_at({}).from_release_0_1_0(), recover, {}, Doubt::upgrade},
   });

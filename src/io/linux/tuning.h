@@ -81,6 +81,8 @@ constexpr uint64_t kMaxUnsentBytesPerConnection = 2 * kMaxMessageBytes;
 constexpr uint64_t kReceiveBufferGrowthFactor = 16;
 // A pool node's reads take about half as much time as its segments do, at their peaks.
 constexpr size_t kIoThreadsPerUrgentOne = 3;
+// They start when they are first needed. Two can hash all that their thread can receive.
+constexpr size_t kWorkersPerIoThread = 2;
 // An I/O thread stops reading a connection while the loop has this much of it still to take. Each
 // message counts as somewhat longer than it is, for the callback that carries it.
 constexpr uint64_t kMaxUndeliveredBytes = 4 * kMiB;

@@ -338,15 +338,15 @@ class PoolNode::ConnectionHandler {
       : node_(node),
         parts_(*node.parts_),
         on_loop_(std::move(on_loop)),
-        reader_(parts_.state, parts_.store, parts_.machine.nvm.reader_for(thread)) {}
+        reader_(parts_.state, parts_.store, parts_.machine.nvm.reader_for(thread)),
+        prechecker_(thread, parts_.machine.signer, pool_extent_bytes(parts_.machine.nvm.size())) {}
 
   Task<pb::Reply> answer(std::string caller, pb::Request request) {
     if (request.has_read_segment() && !request.has_relay() && parts_.serves_reads_off_loop &&
         caller == host_name(OwnerId{request.owner()})) {
       if (auto reply = co_await reader_.try_read(request)) co_return std::move(*reply);
     }
-    Precheck checked = precheck(parts_.machine.signer, pool_extent_bytes(parts_.machine.nvm.size()),
-                                request, node_named(caller).has_value());
+    Precheck checked = co_await prechecker_.check(caller, request);
     co_return co_await on_loop_(
         node_.answer(std::move(caller), std::move(request), std::move(checked)));
   }
@@ -356,6 +356,7 @@ class PoolNode::ConnectionHandler {
   const Parts& parts_;
   const Server::OnLoop on_loop_;
   const SegmentReader reader_;
+  Prechecker prechecker_;
 };
 
 PoolNode::PoolNode(Machine machine, PoolNodeOptions options)

@@ -1,6 +1,7 @@
 #include "pool/manager/precheck.h"
 
 #include "base/limits.h"
+#include "pool/manager/tuning.h"
 #include "registry/names.h"
 
 namespace tierswap {
@@ -43,12 +44,6 @@ Result<Digest> check_refill(Signer& signer, OwnerId owner, const pb::RefillSegme
   return not_signed(owner);
 }
 
-}  // namespace
-
-bool is_relayed(const pb::Request& request) {
-  return request.has_put_segment() || request.has_refill_segment() || request.has_put_catalog();
-}
-
 Precheck precheck(Signer& signer, uint64_t block_bytes, const pb::Request& request,
                   bool is_from_peer) {
   const OwnerId owner{request.owner()};
@@ -69,6 +64,34 @@ Precheck precheck(Signer& signer, uint64_t block_bytes, const pb::Request& reque
     if (checked.contents) checked.blocks = cut_into_blocks(put.data(), block_bytes);
   }
   return checked;
+}
+
+}  // namespace
+
+bool is_relayed(const pb::Request& request) {
+  return request.has_put_segment() || request.has_refill_segment() || request.has_put_catalog();
+}
+
+Task<Precheck> Prechecker::check(const std::string& caller, pb::Request& request) {
+  if (!node_named(caller)) co_return precheck(signer_, block_bytes_, request, false);
+  std::deque<Promise<>>& turns = turns_[caller];
+  const bool is_long = request.ByteSizeLong() >= tuning::kMinOffloadedPutBytes;
+  if (!is_long && turns.empty()) co_return precheck(signer_, block_bytes_, request, true);
+
+  Future<> turn = turns.emplace_back().future();
+  turns.front().set();
+  const auto job =
+      std::make_shared<std::pair<pb::Request, Precheck>>(std::move(request), Precheck());
+  co_await workers_.offload(
+      [this, job] { job->second = precheck(signer_, block_bytes_, job->first, true); });
+  co_await turn;
+  // By then this request has been passed on.
+  loop_.post(workers_.guarded([&turns] {
+    turns.pop_front();
+    if (!turns.empty()) turns.front().set();
+  }));
+  request = std::move(job->first);
+  co_return std::move(job->second);
 }
 
 }  // namespace tierswap

@@ -3,6 +3,9 @@
 // and the grant, and appends, with no wait in between.
 #pragma once
 
+#include <deque>
+
+#include "io/worker_scope.h"
 #include "pool/store/segment_store.h"
 #include "registry/signatures.h"
 
@@ -22,8 +25,24 @@ struct Precheck {
 // Of a peer's request: whether it is an owner's, which that peer passes on.
 bool is_relayed(const pb::Request& request);
 
-// Any thread may call this.
-Precheck precheck(Signer& signer, uint64_t block_bytes, const pb::Request& request,
-                  bool is_from_peer);
+// Each connection's thread has one.
+class Prechecker {
+ public:
+  Prechecker(Loop& loop, Signer& signer, uint64_t block_bytes)
+      : loop_(loop), signer_(signer), block_bytes_(block_bytes), workers_(loop) {}
+  ~Prechecker() { workers_.close(); }
+
+  // Half of a node's intake comes over the few connections of its peers, and has to be hashed. So
+  // workers check those puts, several at a time. A caller's checks still end in the order in which
+  // they began. The request must be left alone until then.
+  Task<Precheck> check(const std::string& caller, pb::Request& request);
+
+ private:
+  Loop& loop_;
+  Signer& signer_;
+  const uint64_t block_bytes_;
+  std::map<std::string, std::deque<Promise<>>> turns_;  // By peer. Only the first may end.
+  WorkerScope workers_;
+};
 
 }  // namespace tierswap

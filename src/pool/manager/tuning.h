@@ -15,4 +15,7 @@ constexpr Duration kDrainCheckInterval = 1s;
 // heard each other. They dial again within seconds, but a new member must be read from etcd first.
 constexpr Duration kPeerLinkGrace = 30s;
 
+// Hashing a shorter put takes little longer than waking a worker for it.
+constexpr uint64_t kMinOffloadedPutBytes = 32 * kKiB;
+
 }  // namespace tierswap::tuning

@@ -29,7 +29,8 @@ NewBlock new_block(ByteView data) {
   block.padded.reserve(round_up(data.size(), kBlockSize));
   block.padded.append(data).resize(round_up(data.size(), kBlockSize));
   block.padded_checksum = checksum(block.padded);
-  block.checksum = block_checksum(ByteView(block.padded).substr(0, data.size()));
+  block.checksum = block.padded.size() == data.size() ? static_cast<uint32_t>(block.padded_checksum)
+                                                      : block_checksum(data);
   return block;
 }
 

@@ -1,0 +1,43 @@
+#include "pool/manager/precheck.h"
+
+#include <gtest/gtest.h>
+
+#include "pool/manager/test_pool.h"
+
+namespace tierswap {
+namespace {
+
+Task<> check(Prechecker& checker, pb::Request request, std::vector<uint64_t>& ended) {
+  const std::string caller = "pool/1";
+  const Precheck checked = co_await checker.check(caller, request);
+  EXPECT_EQ(checked.is_signed, request.has_put_segment());
+  EXPECT_EQ(checked.blocks.size(), request.put_segment().data().size() / kBlockSize);
+  ended.push_back(request.id());
+}
+
+// A replica query that overtook a put would miss its segment, and a third copy would be made.
+TEST(Prechecking, KeepsTheOrderOfAPeersRequests) {
+  TestPool pool(0);
+  TestOwner owner(pool);
+  Prechecker checker(owner.computer.process, owner.computer.signer, kBlockSize);
+  std::vector<uint64_t> ended;
+  Scope scope;
+  for (uint64_t id = 0; id < 60; ++id) {
+    pb::Request request;
+    request.set_id(id);
+    request.mutable_replica_query();
+    if (id % 3 < 2)
+      request.mutable_put_segment()->set_data(Bytes(id % 3 == 0 ? 256 * kKiB : kBlockSize, 'x'));
+    if (request.has_put_segment())
+      request.mutable_put_segment()->set_checksum(checksum(request.put_segment().data()));
+    owner.sign_request(request);
+    scope.spawn(check(checker, std::move(request), ended));
+    pool.world.run_for(10us);
+  }
+  pool.world.run_for(1s);
+  EXPECT_EQ(ended.size(), 60);
+  EXPECT_TRUE(std::ranges::is_sorted(ended));
+}
+
+}  // namespace
+}  // namespace tierswap

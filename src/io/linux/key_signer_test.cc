@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "admin/setup/authority.h"
 #include "daemon/files.h"
 #include "io/linux/scratch_folder.h"
@@ -39,6 +41,17 @@ TEST_F(KeySigning, HoldsOnlyForItsSignerStatementAndCluster) {
   const Authority other = Authority::create("test");
   EXPECT_FALSE(pool->verify("host/1", "statement",
                             signer_with(other.certify("host/1"), other)->sign("statement")));
+}
+
+TEST_F(KeySigning, WorksOnManyThreadsAtOnce) {
+  const auto host = signer_named("host/1");
+  std::vector<std::jthread> threads;
+  for (const std::string statement : {"a", "b", "c", "d"}) {
+    threads.emplace_back([&host, statement] {
+      for (int i = 0; i < 100; ++i)
+        EXPECT_TRUE(host->verify("host/1", statement, host->sign(statement)));
+    });
+  }
 }
 
 TEST_F(KeySigning, FailsIfAnyByteIsChangedCutOrAdded) {

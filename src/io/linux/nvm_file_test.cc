@@ -9,9 +9,11 @@
 
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include "base/limits.h"
 #include "io/linux/fd.h"
+#include "io/linux/read_ring.h"
 #include "io/linux/scratch_folder.h"
 
 namespace tierswap {
@@ -135,6 +137,29 @@ TEST_P(NvmModeTest, ReadsOnTheCallersThreadAndLeavesOutWhatItCannot) {
   EXPECT_FALSE(reads[1].data.empty());
   for (const NvmRead& read : reads) {
     EXPECT_TRUE(read.data.empty() || read.data == written.substr(read.offset, read.length));
+  }
+}
+
+TEST_P(NvmModeTest, GathersRangesAndReadsForAnotherLoop) {
+  Bytes written(kMiB, '\0');
+  std::ranges::generate(written, std::minstd_rand());
+  const auto nvm = open().value();
+  ASSERT_TRUE(loop.run(nvm->persist({{0, written}})));
+  const Fd file(::open(options.path.c_str(), O_RDONLY | O_CLOEXEC));
+  const bool has_ring = options.io_uring && ReadRing::make(loop, file.get());
+  for (const Nvm::Cache cache : {Nvm::Cache::may_answer, Nvm::Cache::bypassed}) {
+    for (const uint64_t length : {100, 100'000}) {
+      EXPECT_TRUE(loop.run(nvm->read_ranges({{500'001, length}, {7, 9}}, cache)) ==
+                  written.substr(500'001, length) + written.substr(7, 9));
+      EXPECT_FALSE(loop.run(nvm->read_ranges({{0, 1}, {options.size - 1, length}}, cache)));
+    }
+    ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+    std::jthread([&] {
+      LinuxLoop other;
+      const Nvm::Reader reader = nvm->reader_for(other);
+      const Result<Bytes> got = other.run(reader({4000, 5000}, cache));
+      EXPECT_TRUE(got ? *got == written.substr(4000, 5000) : !has_ring);
+    }).join();
   }
 }
 

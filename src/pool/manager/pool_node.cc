@@ -338,7 +338,7 @@ class PoolNode::ConnectionHandler {
       : node_(node),
         parts_(*node.parts_),
         on_loop_(std::move(on_loop)),
-        reader_(parts_.state, parts_.store, parts_.machine.nvm.reader_for(thread)),
+        reader_(thread, parts_.state, parts_.store, parts_.machine.nvm.reader_for(thread)),
         prechecker_(thread, parts_.machine.signer, pool_extent_bytes(parts_.machine.nvm.size())) {}
 
   Task<pb::Reply> answer(std::string caller, pb::Request request) {
@@ -355,7 +355,7 @@ class PoolNode::ConnectionHandler {
   PoolNode& node_;
   const Parts& parts_;
   const Server::OnLoop on_loop_;
-  const SegmentReader reader_;
+  SegmentReader reader_;
   Prechecker prechecker_;
 };
 

@@ -1,10 +1,11 @@
 #include "pool/store/segment_reader.h"
 
 #include "base/rare_path.h"
+#include "pool/store/tuning.h"
 
 namespace tierswap {
 
-Task<std::optional<pb::Reply>> SegmentReader::try_read(const pb::Request& request) const {
+Task<std::optional<pb::Reply>> SegmentReader::try_read(const pb::Request& request) {
   const pb::ReadSegment& read = request.read_segment();
   // A request with a signature may raise the fence.
   if (request.has_signature() || read.salvage() || read.variant() != 0 || read.wants_signature() ||
@@ -13,7 +14,9 @@ Task<std::optional<pb::Reply>> SegmentReader::try_read(const pb::Request& reques
   const std::optional<Place> place = locate(request);
   if (!place) co_return std::nullopt;
   using enum Nvm::Cache;
-  auto data = co_await read_each(reader_, place->runs, read.uncached() ? bypassed : may_answer);
+  const Promise<Result<Bytes>> done;
+  scope_.spawn(read_in_time(place->runs, read.uncached() ? bypassed : may_answer, done));
+  Result<Bytes> data = co_await done.future();
   if (!data) co_return std::nullopt;
   // Its extents may hold another owner's bytes by now.
   if (const std::optional<Place> now = locate(request); !now || now->runs != place->runs) {
@@ -25,6 +28,16 @@ Task<std::optional<pb::Reply>> SegmentReader::try_read(const pb::Request& reques
   *reply.mutable_generation() = encode(place->segment.generation);
   reply.set_data(std::move(*data));
   co_return reply;
+}
+
+// The loop then makes the read again, and if it hangs there too, takes the disk for failed.
+Task<> SegmentReader::read_in_time(std::vector<ByteRange> runs, Nvm::Cache cache,
+                                   Promise<Result<Bytes>> done) {
+  const TimerId timeout =
+      loop_.at(loop_.now() + tuning::kReadOffLoopTimeout, [done] { done.set(fail(Code::io)); });
+  Result<Bytes> data = co_await read_each(reader_, runs, cache);
+  loop_.cancel(timeout);
+  done.set(std::move(data));
 }
 
 std::optional<SegmentReader::Place> SegmentReader::locate(const pb::Request& request) const {

@@ -12,11 +12,11 @@ namespace tierswap {
 
 class SegmentReader {
  public:
-  SegmentReader(const PoolState& state, const SegmentStore& store, Nvm::Reader reader)
-      : state_(state), store_(store), reader_(std::move(reader)) {}
+  SegmentReader(Loop& loop, const PoolState& state, const SegmentStore& store, Nvm::Reader reader)
+      : loop_(loop), state_(state), store_(store), reader_(std::move(reader)) {}
 
   // Only once the journal has been opened. The caller must be the request's owner.
-  Task<std::optional<pb::Reply>> try_read(const pb::Request& request) const;
+  Task<std::optional<pb::Reply>> try_read(const pb::Request& request);
 
  private:
   struct Place {
@@ -25,10 +25,13 @@ class SegmentReader {
   };
 
   std::optional<Place> locate(const pb::Request& request) const;
+  Task<> read_in_time(std::vector<ByteRange> runs, Nvm::Cache cache, Promise<Result<Bytes>> done);
 
+  Loop& loop_;
   const PoolState& state_;
   const SegmentStore& store_;
   const Nvm::Reader reader_;
+  Scope scope_;
 };
 
 }  // namespace tierswap

@@ -95,6 +95,11 @@ TEST_F(ReadingOffTheLoop, NeverGivesTheBytesThatTookADroppedSegmentsPlace) {
       << "it has given another segment's bytes";
 }
 
+TEST_F(ReadingOffTheLoop, LeavesAReadThatHangsToTheLoop) {
+  EXPECT_EQ(pool.world.run(begin_read(peer)).data(), wanted);
+  EXPECT_EQ(disk.held.size(), 1);
+}
+
 TEST_F(ReadingOffTheLoop, RefusesAFencedEpoch) {
   owner.epoch = make_epoch(2, 0);
   owner.fence(0);

@@ -1,7 +1,5 @@
 #include "io/linux/io_threads.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <atomic>
 #include <mutex>
@@ -32,10 +30,6 @@ struct IoThreads::Thread {
   LinuxLoop loop;
   std::jthread thread{[this] {
     ::pthread_setname_np(::pthread_self(), traffic == Traffic::bulk ? "bulk" : "urgent");
-    // Where that is permitted, a read need not wait for the end of another thread's time slice.
-    const sched_param lowest{.sched_priority = 1};
-    if (traffic == Traffic::urgent && !getenv("NORT"))
-      ::sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest);
     loop.set_workers(tuning::kWorkersPerIoThread);
     loop.run();
   }};

@@ -57,6 +57,14 @@ class Plan(unittest.TestCase):
         self.assertTrue(found["fits"])
         self.assertEqual(found["pool"]["used_bytes"] + found["pool"]["read_bytes_per_second"], 0)
 
+    def test_more_hosts_or_more_reads_need_more_pool_nodes(self) -> None:
+        self.assertNotIn("too busy", tierswap("plan").stdout)
+        grown = ("--hosts", 1000, "--vms", 30000)
+        self.assertIn("use 20 pool nodes", tierswap("plan", *grown).stdout)
+        self.assertAlmostEqual(plan(*grown, "--pool-nodes", 20)["pool"]["node_cores"], plan()["pool"]["node_cores"])
+        self.assertGreater(plan(*grown, "--swaps", 50000)["pool"]["least_nodes"], 100)
+        self.assertEqual(plan("--overcommit", 1)["pool"]["node_cores"], 0)
+
     def test_nonsense_is_refused(self):
         for options in (("--hosts", 0), ("--pool-nodes", 1), ("--overcommit", 0.5), ("--host-nvm", 0)):
             self.assertNotEqual(tierswap("plan", *options, check=False).returncode, 0)

@@ -20,6 +20,13 @@ constexpr double kPoolWritesPerDemotion = 2.6;  // Likewise, for two copies.
 // A guest needs a little more quota than it has swapped out, for the pages that are on their way.
 constexpr double kQuotaPerSwappedByte = 1.03;
 constexpr double kPoolMemoryPerSegment = 400;  // Measured by `sim storm`.
+// A pool node's costs, from `bench fleet` and `bench intake`; see journal/460.
+constexpr double kCoreSecondsPerPoolRead = 52e-6;
+constexpr double kCoreSecondsPerStoredByte = 3.4e-9;
+constexpr double kPoolCoresPerHost = 0.02;  // For its catalogs, grants and counters.
+constexpr double kMaxHostsPerPoolNode = 50;
+constexpr double kMaxReadsPerPoolNode = 2 / kCoreSecondsPerPoolRead;  // Half of four threads.
+constexpr double kPoolNodeIntake = 0.85e9;
 constexpr double kSecondsPerDay = 86400;
 
 double real(uint64_t number) { return static_cast<double>(number); }
@@ -104,6 +111,17 @@ void add_rebuild(const Deployment& deployment, Forecast& it) {
                                           real(copy_bytes_per_second(deployment.pool_node_nvm));
 }
 
+void add_pool_load(const Deployment& deployment, Forecast& it) {
+  const double reads = it.pool_reads / stored_bytes_per_page(deployment);
+  const double hosts = reads > 0 ? std::min(deployment.hosts, deployment.vms) : 0;
+  it.pool_node_cores = (reads * kCoreSecondsPerPoolRead + hosts * kPoolCoresPerHost +
+                        it.pool_writes * kCoreSecondsPerStoredByte) /
+                       deployment.pool_nodes;
+  it.least_pool_nodes = static_cast<uint32_t>(
+      std::ceil(std::max({2.0, hosts / kMaxHostsPerPoolNode, reads / kMaxReadsPerPoolNode})));
+  it.pool_intake = kPoolNodeIntake * deployment.pool_nodes;
+}
+
 // A segment is about as large as an extent.
 void add_pool_memory(const Deployment& deployment, Forecast& it) {
   const double segments = 1 / real(host_extent_bytes(deployment.host_nvm));
@@ -127,6 +145,7 @@ Forecast forecast(const Deployment& deployment) {
   add_admission(deployment, it);
   add_placement(deployment, it);
   add_rebuild(deployment, it);
+  add_pool_load(deployment, it);
   add_pool_memory(deployment, it);
   return it;
 }

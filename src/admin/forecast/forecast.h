@@ -1,4 +1,4 @@
-// Estimates the space, traffic and wear of a cluster of a given size, for `tierswap plan`. Sizes
+// Estimates the space, traffic, cores and wear of a cluster, for `tierswap plan`. Sizes
 // come from the code that lays data out and admits VMs. The assumptions are all at the top of
 // forecast.cc.
 #pragma once
@@ -49,6 +49,10 @@ struct Forecast {
   double pool_reads = 0;
   double pool_writes = 0;
   double storm_pool_writes = 0;
+
+  double pool_node_cores = 0;     // With paged RAM, at the steady load.
+  uint32_t least_pool_nodes = 0;  // For that load, with its threads about half busy.
+  double pool_intake = 0;         // That the nodes were measured to store, if their drives do.
 
   double rebuild_seconds = 0;
   double host_disk_writes_per_day = 0;

@@ -43,6 +43,9 @@ nlohmann::ordered_json as_json(const Forecast& it) {
             {"read_bytes_per_second", whole(it.pool_reads)},
             {"written_bytes_per_second", whole(it.pool_writes)},
             {"storm_written_bytes_per_second", whole(it.storm_pool_writes)},
+            {"intake_bytes_per_second", whole(it.pool_intake)},
+            {"node_cores", it.pool_node_cores},
+            {"least_nodes", it.least_pool_nodes},
             {"rebuild_seconds", whole(it.rebuild_seconds)},
             {"node_memory_bytes", whole(it.pool_node_memory)},
             {"disk_writes_per_day", it.pool_disk_writes_per_day}}}};
@@ -65,6 +68,10 @@ void print_verdict(const Deployment& deployment, const Forecast& it) {
     fmt::print("After the loss of a pool node, {} quota would still be backed.\n",
                it.backed_after_loss ? "every" : "not every");
   }
+  if (deployment.pool_nodes < it.least_pool_nodes) {
+    fmt::print("The pool may be too busy to answer faults quickly; use {} pool nodes.\n",
+               it.least_pool_nodes);
+  }
 }
 
 void print_figures(const Deployment& deployment, const Forecast& it) {
@@ -84,6 +91,9 @@ void print_figures(const Deployment& deployment, const Forecast& it) {
   row("Pool reads", "up to " + rate(it.pool_reads));
   row("Pool writes", "up to " + rate(it.pool_writes));
   row("In a storm", rate(it.storm_pool_writes) + ", once local NVM is full");
+  row("Pool intake", "about " + rate(it.pool_intake) + "; a faster storm slows its guests");
+  row("Pool cores",
+      fmt::format("up to {:.1f} a node with paged RAM, outside a storm", it.pool_node_cores));
   if (it.rebuilds) {
     row("Rebuild", fmt::format("{:.0f} min after losing a pool node", it.rebuild_seconds / 60));
   }

@@ -8,8 +8,8 @@ namespace tierswap::tuning {
 // The daemon's nice value. It is the highest priority, because where a pool node shares a machine
 // with hosts, they all wait for it.
 constexpr int kPoolNodeNice = -20;
-// By default three cores in four serve connections, up to this many. Eight of them take in more
-// segments than a drive does.
+// By default three cores in four serve connections, up to this many. The four that then serve reads
+// are a third busy with 50 hosts.
 constexpr size_t kMaxDefaultIoThreads = 12;
 
 }  // namespace tierswap::tuning

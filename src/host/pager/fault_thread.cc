@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/eventfd.h>
 
+#include "base/experiment.h"
 #include "host/pager/tuning.h"
 #include "io/linux/spare_cores.h"
 
@@ -20,22 +21,30 @@ Fd make_eventfd() {
 FaultThread::FaultThread(const Userfaultfd& faults, CoreHandoff handoff,
                          GuestMemory::Observer& observer, OnError on_error)
     : faults_(faults),
-      handoff_(std::move(handoff)),
+      first_(std::move(handoff)),
       observer_(observer),
       closing_(make_eventfd()),
       thread_([this, on_error = std::move(on_error)] {
-        if (const Result<> ran = run(); !ran) on_error(ran.error());
+        if (const Result<> ran = run(first_, 0); !ran) on_error(ran.error());
       }) {}
 
-FaultThread::~FaultThread() { ::eventfd_write(closing_.get(), 1); }
+FaultThread::~FaultThread() {
+  ::eventfd_write(closing_.get(), 1);
+  std::this_thread::sleep_for(2ms);
+  relay_.leader = 2;
+  ::syscall(202, &relay_.leader, 129, 2);
+}
 
-Result<> FaultThread::run() {
+Result<> FaultThread::run(CoreHandoff& handoff_, int number) {
+  handoff_.relay = &relay_, handoff_.number = number;
   ::pthread_setname_np(::pthread_self(), "faults");
   handoff_.start();
   std::array<uffd_msg, tuning::kMaxFaultsAtOnce> buffer;
   for (;;) {
     Waits waits{{{closing_.get(), POLLIN, 0}, {faults_.fd(), POLLIN, 0}}};
-    await(waits);
+    handoff_.await_lead();
+    await(handoff_, waits);
+    experiment::refresh();
     if (waits[0].revents != 0) return {};
     // A userfaultfd in blocking mode always polls with an error, which would make this loop spin.
     if ((waits[1].revents & POLLERR) != 0) {
@@ -43,12 +52,12 @@ Result<> FaultThread::run() {
     }
     const Result<std::span<uffd_msg>> events = faults_.read(buffer);
     if (!events) return fail(events);
-    if (Result<> served = serve(*events); !served) return served;
+    if (Result<> served = serve(handoff_, *events); !served) return served;
   }
 }
 
 // A thread that is not on the faulting core has to be woken across cores, which polling avoids.
-void FaultThread::await(Waits& waits) {
+void FaultThread::await(CoreHandoff& handoff_, Waits& waits) {
   const Time began = std::chrono::steady_clock::now();
   const bool polls =
       !handoff_.can_follow() && last_wait_ < tuning::kFaultPollTime && has_spare_cores();
@@ -62,7 +71,8 @@ void FaultThread::await(Waits& waits) {
   last_wait_ = std::chrono::steady_clock::now() - began;
 }
 
-Result<> FaultThread::serve(std::span<const uffd_msg> events) {
+Result<> FaultThread::serve(CoreHandoff& handoff_, std::span<const uffd_msg> events) {
+  const std::scoped_lock lock(serving_);
   if (events.empty()) return {};
   std::array<Fault, tuning::kMaxFaultsAtOnce> faults;
   for (size_t i = 0; i < events.size(); ++i) {

@@ -1,13 +1,9 @@
 #include "host/pager/core_handoff.h"
 
 #include <unistd.h>
-#include <sys/syscall.h>
 
 #include <cmath>
-#include <thread>
-#include <fcntl.h>
 
-#include "base/experiment.h"
 #include "host/pager/tuning.h"
 #include "io/linux/cores.h"
 
@@ -36,13 +32,6 @@ Duration time_since_boot() {
 
 constexpr int kMovingPriority = 1;
 constexpr int kUsualPriority = 2;
-struct Attr { uint32_t size, policy; uint64_t flags; int32_t nice; uint32_t priority; uint64_t runtime, deadline, period; };
-void set_slice(pid_t thread, uint64_t ns) {
-  Attr a{};
-  ::syscall(SYS_sched_getattr, thread, &a, sizeof a, 0);
-  a.runtime = ns;
-  ::syscall(SYS_sched_setattr, thread, &a, 0);
-}
 
 void set_own_priority(int real_time_priority) {
   const sched_param wanted{.sched_priority = real_time_priority};
@@ -60,16 +49,6 @@ void restore(pid_t thread, const CoreHandoff::Pinned& pinned) {
 }  // namespace
 
 void CoreHandoff::start() {
-  [[maybe_unused]] static const bool slices = (std::thread([] {
-    const Fd self(::open("/proc/self", O_PATH));
-    for (bool is_long = false;; std::this_thread::sleep_for(5ms)) {
-      experiment::refresh();
-      if (std::exchange(is_long, experiment::has('Q')) == experiment::has('Q')) continue;
-      for (const pid_t thread : threads_of(self)) {
-        if (::sched_getscheduler(thread) == SCHED_OTHER) set_slice(thread, is_long ? 6'000'000 : 0);
-      }
-    }
-  }).detach(), true);
   of_this_thread = this;
   update_priority();
   read_allowed_cores();
@@ -96,8 +75,7 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
   if (!is_permitted_ || !may_be_real_time_) return;
   const Time began = std::chrono::steady_clock::now();
   const auto [core, waiter] = look_up(thread, began - tuning::kCoreCheckInterval);
-  const bool is_other_thread = std::exchange(last_thread_, waiter) != waiter || waiter == 0 || (experiment::has('o') && waiter != thread);
-  experiment::was_elsewhere = core != ::sched_getcpu();
+  const bool is_other_thread = std::exchange(last_thread_, waiter) != waiter || waiter == 0;
   const bool is_other_core = std::exchange(last_core_, core) != core;
   turn_taking_ =
       std::lerp(turn_taking_, is_other_thread && is_other_core ? 1 : 0, tuning::kTurnTakingWeight);
@@ -105,44 +83,9 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
   can_follow_ = true;
   if (!is_real_time_) return;
   // A real-time thread may have driven both threads from that core since it was looked up.
-  if (core != ::sched_getcpu() && threads_.locate(thread, began).core == core) {
-    if (experiment::has('h') && waiter == thread && !experiment::is_slow) {
-      own_core_ = ::sched_getcpu();
-      awaited_ = page;
-      return;
-    }
-    if (experiment::has('r') && !experiment::is_slow && relay->threads[1 - number] != 0) {
-      const cpu_set_t there = only(*core);
-      ::sched_setaffinity(relay->threads[1 - number], sizeof there, &there);
-      relay->waiter = waiter == thread ? thread : 0, relay->core = *core;
-      relay->state = Relay::called;
-      relay->leader = 1 - number;
-      ::syscall(SYS_futex, &relay->leader, 129, 1);
-      has_called = true;
-      awaited_ = page;
-      return;
-    }
-    move_to(*core);
-  }
+  if (core != ::sched_getcpu() && threads_.locate(thread, began).core == core) move_to(*core);
   own_core_ = ::sched_getcpu();
   if (core == own_core_ && waiter == thread) awaited_ = page;
-}
-
-void CoreHandoff::await_lead() {
-  if (relay->leader == number) return;
-  relay->threads[number] = ::gettid();
-  while (relay->leader == 1 - number) ::syscall(SYS_futex, &relay->leader, 128, 1 - number, nullptr);
-  if (relay->leader != number) return;
-  experiment::refresh();
-  own_core_ = relay->core;
-  can_follow_ = true;
-  if (relay->waiter != 0 && relay->state == Relay::called && is_real_time_) bind(relay->waiter);
-  int expected = Relay::called;
-  relay->state.compare_exchange_strong(expected, Relay::bound);
-  ::sched_setaffinity(0, sizeof allowed_, &allowed_);
-  const Time until = std::chrono::steady_clock::now() + 200us;
-  while (relay->state == Relay::bound && std::chrono::steady_clock::now() < until) {}
-  release();
 }
 
 CoreHandoff::Binding::Binding(PageRange pages) {
@@ -150,22 +93,14 @@ CoreHandoff::Binding::Binding(PageRange pages) {
   if (handoff == nullptr || handoff->awaited_ < pages.first || handoff->awaited_ >= pages.end())
     return;
   handoff->awaited_.reset();
-  if (handoff->has_called) {
-    const Time until = std::chrono::steady_clock::now() + 200us;
-    while (handoff->relay->state == Relay::called && std::chrono::steady_clock::now() < until) {}
-    return;
-  }
   handoff->bind(handoff->last_thread_);
 }
 
 CoreHandoff::Binding::~Binding() {
-  if (of_this_thread != nullptr && !of_this_thread->awaited_ && std::exchange(of_this_thread->has_called, false))
-    of_this_thread->relay->state = Relay::done;
   if (of_this_thread != nullptr) of_this_thread->release();
 }
 
 void CoreHandoff::end() {
-  if (std::exchange(has_called, false)) relay->state = Relay::done;
   awaited_.reset();
   const Time now = std::chrono::steady_clock::now();
   if (now >= period_began_ + tuning::kRealTimePeriod) {
@@ -207,8 +142,6 @@ void CoreHandoff::bind(pid_t thread) {
   to_release_.core = own_core_;
   to_release_.since_boot = time_since_boot();
   pinned_ = to_release_;
-  if (experiment::has('o')) set_own_priority(kUsualPriority + 1);
-  if (experiment::has('q')) set_slice(thread, 100000);
   const cpu_set_t here = only(own_core_);
   if (::sched_setaffinity(thread, sizeof here, &here) != 0 && errno == EPERM) is_permitted_ = false;
   if (::sched_getcpu() != own_core_) release();
@@ -219,8 +152,6 @@ void CoreHandoff::release() {
   if (thread == 0) return;
   restore(thread, to_release_);
   pinned_.thread = 0;
-  if (experiment::has('q')) set_slice(thread, 0);
-  if (experiment::has('o')) set_own_priority(kUsualPriority);
 }
 
 // A thread that is not to be followed counts as having no core. A real-time thread is one, since it

@@ -21,7 +21,6 @@
 
 #include <sched.h>
 
-#include <atomic>
 #include <optional>
 
 #include "base/ids.h"
@@ -54,21 +53,6 @@ class CoreHandoff {
   CoreHandoff(const Fd& process, Pinned& pinned)
       : process_(process), pinned_(pinned), threads_(process) {}
 
-  // Two fault threads take turns. The one that rests is woken on the guest's core, while the other
-  // loads the page.
-  struct Relay {
-    enum State { idle, called, bound, done };
-    std::atomic<int> state = idle;
-    std::atomic<int> leader = 0;
-    std::array<std::atomic<pid_t>, 2> threads{};
-    pid_t waiter = 0;
-    int core = 0;
-  };
-  Relay* relay = nullptr;
-  int number = 0;
-  bool has_called = false;
-  CoreHandoff twin() const { return {process_, pinned_}; }
-  void await_lead();
   void start();
   // Call these around the work for a fault of that thread on that page.
   void begin(pid_t thread, PageNo page);

@@ -2,7 +2,6 @@
 
 #include "base/rare_path.h"
 #include "host/pager/page_versions.h"
-#include "base/experiment.h"
 #include "host/pager/tuning.h"
 
 namespace tierswap {
@@ -28,8 +27,6 @@ void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
   Batch batch{.began = loop_.now()};
   std::vector<PageNo> wanted;
   uint32_t used = 0;
-  thread_local bool wanted_last = true;
-  const bool late = experiment::has('p') && !wanted_last;
   for (const Fault& fault : faults) {
     const bool is_hole = fault.kind != Fault::Kind::write_protected;
     const Need need = fault.kind == Fault::Kind::read_hole ? Need::read : Need::write;
@@ -44,7 +41,7 @@ void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
     } else if (batch.copies.empty()) {
       memory_.stamp(FaultStep::prefetch);
     }
-    if (is_hole && !late) used += prefetcher_->on_miss(fault.page, prefetch_price_.get(), wanted);
+    if (is_hole) used += prefetcher_->on_miss(fault.page, prefetch_price_.get(), wanted);
   }
   std::erase_if(wanted, [this](PageNo page) { return !may_prefetch(page); });
   if (used > 0 || !wanted.empty()) {
@@ -55,20 +52,10 @@ void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
   if (!batch.copies.empty()) memory_.stamp(read_from(batch.copies[0].tier));
   // The pool's answers are on their way while the other pages are loaded.
   std::vector<PoolRead> pool_reads = ask_pool(batch);
-  experiment::is_slow = !pool_reads.empty();
   prefetch(wanted, batch);
-  wanted_last = !wanted.empty();
-  auto hand_off = [this, late, faults, prepare = std::move(prepare)]() mutable {
+  auto hand_off = [this, prepare = std::move(prepare)]() mutable {
     memory_.stamp(FaultStep::handoff);
     prepare();
-    if (late) {
-      std::vector<PageNo> wanted;
-      for (const Fault& fault : faults) {
-        if (fault.kind != Fault::Kind::write_protected) prefetcher_->on_miss(fault.page, prefetch_price_.get(), wanted);
-      }
-      wanted_last = !wanted.empty();
-      if (!wanted.empty()) queue_prefetches(wanted);
-    }
     memory_.stamp(FaultStep::handoff_ended);
   };
   load(std::move(batch), std::move(hand_off), [] {});

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/eventfd.h>
 
-#include "base/experiment.h"
 #include "host/pager/tuning.h"
 #include "io/linux/spare_cores.h"
 
@@ -21,30 +20,22 @@ Fd make_eventfd() {
 FaultThread::FaultThread(const Userfaultfd& faults, CoreHandoff handoff,
                          GuestMemory::Observer& observer, OnError on_error)
     : faults_(faults),
-      first_(std::move(handoff)),
+      handoff_(std::move(handoff)),
       observer_(observer),
       closing_(make_eventfd()),
       thread_([this, on_error = std::move(on_error)] {
-        if (const Result<> ran = run(first_, 0); !ran) on_error(ran.error());
+        if (const Result<> ran = run(); !ran) on_error(ran.error());
       }) {}
 
-FaultThread::~FaultThread() {
-  ::eventfd_write(closing_.get(), 1);
-  std::this_thread::sleep_for(2ms);
-  relay_.leader = 2;
-  ::syscall(202, &relay_.leader, 129, 2);
-}
+FaultThread::~FaultThread() { ::eventfd_write(closing_.get(), 1); }
 
-Result<> FaultThread::run(CoreHandoff& handoff_, int number) {
-  handoff_.relay = &relay_, handoff_.number = number;
+Result<> FaultThread::run() {
   ::pthread_setname_np(::pthread_self(), "faults");
   handoff_.start();
   std::array<uffd_msg, tuning::kMaxFaultsAtOnce> buffer;
   for (;;) {
     Waits waits{{{closing_.get(), POLLIN, 0}, {faults_.fd(), POLLIN, 0}}};
-    handoff_.await_lead();
-    await(handoff_, waits);
-    experiment::refresh();
+    await(waits);
     if (waits[0].revents != 0) return {};
     // A userfaultfd in blocking mode always polls with an error, which would make this loop spin.
     if ((waits[1].revents & POLLERR) != 0) {
@@ -52,12 +43,12 @@ Result<> FaultThread::run(CoreHandoff& handoff_, int number) {
     }
     const Result<std::span<uffd_msg>> events = faults_.read(buffer);
     if (!events) return fail(events);
-    if (Result<> served = serve(handoff_, *events); !served) return served;
+    if (Result<> served = serve(*events); !served) return served;
   }
 }
 
 // A thread that is not on the faulting core has to be woken across cores, which polling avoids.
-void FaultThread::await(CoreHandoff& handoff_, Waits& waits) {
+void FaultThread::await(Waits& waits) {
   const Time began = std::chrono::steady_clock::now();
   const bool polls =
       !handoff_.can_follow() && last_wait_ < tuning::kFaultPollTime && has_spare_cores();
@@ -71,8 +62,7 @@ void FaultThread::await(CoreHandoff& handoff_, Waits& waits) {
   last_wait_ = std::chrono::steady_clock::now() - began;
 }
 
-Result<> FaultThread::serve(CoreHandoff& handoff_, std::span<const uffd_msg> events) {
-  const std::scoped_lock lock(serving_);
+Result<> FaultThread::serve(std::span<const uffd_msg> events) {
   if (events.empty()) return {};
   std::array<Fault, tuning::kMaxFaultsAtOnce> faults;
   for (size_t i = 0; i < events.size(); ++i) {

@@ -5,7 +5,6 @@
 #include <poll.h>
 
 #include <functional>
-#include <mutex>
 #include <thread>
 
 #include "attach/userfaultfd.h"
@@ -27,20 +26,16 @@ class FaultThread {
  private:
   using Waits = std::array<pollfd, 2>;
 
-  Result<> run(CoreHandoff& handoff_, int number);
-  void await(CoreHandoff& handoff_, Waits& waits);
-  Result<> serve(CoreHandoff& handoff_, std::span<const uffd_msg> events);
+  Result<> run();
+  void await(Waits& waits);
+  Result<> serve(std::span<const uffd_msg> events);
 
   const Userfaultfd& faults_;
-  CoreHandoff first_;
-  CoreHandoff second_ = first_.twin();
-  CoreHandoff::Relay relay_;
-  std::mutex serving_;
+  CoreHandoff handoff_;
   GuestMemory::Observer& observer_;
   Duration last_wait_ = Duration::max();
   Fd closing_;  // An eventfd that tells the thread to end.
   std::jthread thread_;
-  std::jthread twin_{[this] { std::ignore = run(second_, 1); }};
 };
 
 }  // namespace tierswap

@@ -5,8 +5,6 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include <thread>
-#include "base/experiment.h"
 #include "io/linux/fd.h"
 
 namespace tierswap {
@@ -44,17 +42,11 @@ class BlockingTlsConnection final : public BlockingConnection {
   // It sleeps rather than polls, which was slower whenever cores were shared (journal/301).
   void receive(Time deadline, OnMessage then) override {
     std::optional<Bytes> message = take_message();
-    const bool spins = experiment::has('s') || experiment::has('S');
-    const bool yields = experiment::has('S') && ::sched_getscheduler(0) == SCHED_FIFO;
-    const sched_param none{}, usual{2};
-    if (yields) ::sched_setscheduler(0, SCHED_OTHER, &none);
     for (bool is_late = false; !message && is_open() && !is_late; is_late = now() >= deadline) {
-      if (spins) std::this_thread::yield(); else
       sleep(std::max<Duration>(deadline - now(), 0s));
       read_socket();
       message = take_message();
     }
-    if (yields) ::sched_setscheduler(0, SCHED_FIFO, &usual);
     then(std::move(message));
   }
 

@@ -72,9 +72,12 @@ void CoreHandoff::release_after_crash() {
 
 void CoreHandoff::begin(pid_t thread, PageNo page) {
   can_follow_ = false;
+  awaited_.reset();
   if (!is_permitted_ || !may_be_real_time_) return;
   const Time began = std::chrono::steady_clock::now();
-  const auto [core, waiter] = look_up(thread, began - tuning::kCoreCheckInterval);
+  const FaultingThreads::Place place = look_up(thread, began - tuning::kCoreCheckInterval);
+  const std::optional<int> core = place.core;
+  const pid_t waiter = place.thread;
   const bool is_other_thread = std::exchange(last_thread_, waiter) != waiter || waiter == 0;
   const bool is_other_core = std::exchange(last_core_, core) != core;
   turn_taking_ =
@@ -160,11 +163,7 @@ FaultingThreads::Place CoreHandoff::look_up(pid_t thread, Time since) {
   const FaultingThreads::Place place = threads_.locate(thread, since);
   if (!place.core || !CPU_ISSET(*place.core, &allowed_)) return {};
   if (place.thread == 0) return place;
-  sched_param priority{};
-  cpu_set_t affinity{};
-  ::sched_getparam(place.thread, &priority);
-  ::sched_getaffinity(place.thread, sizeof affinity, &affinity);
-  if (priority.sched_priority != 0 || !may_bind(affinity, *place.core)) return {};
+  if (place.is_real_time || !may_bind(place.affinity, *place.core)) return {};
   return place;
 }
 

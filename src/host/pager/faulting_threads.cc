@@ -34,31 +34,33 @@ FaultingThreads::Place FaultingThreads::locate(pid_t thread, Time since) {
     }
   }
   if (const auto known = threads_.find(thread); known != threads_.end())
-    return {core_of(known->second, since), thread};
+    return place_of(thread, known->second, since);
   const std::optional<int> core = strangers_.at(thread);
-  return {core, core ? processor_on(*core, since) : 0};
+  return core ? processor_on(*core, since) : Place{};
 }
 
-std::optional<int> FaultingThreads::core_of(GuestThread& known, Time since) {
-  if (known.seen_at >= since) return known.core;
+FaultingThreads::Place FaultingThreads::place_of(pid_t thread, GuestThread& known, Time since) {
+  if (known.seen_at >= since) return known.place;
   known.seen_at = std::chrono::steady_clock::now();
-  known.core = ThreadStat::read(known.stat).transform(&ThreadStat::core);
-  return known.core;
+  const auto stat = ThreadStat::read(known.stat);
+  known.place = stat ? Place{stat->core(), thread, stat->is_real_time()} : Place{};
+  ::sched_getaffinity(thread, sizeof known.place.affinity, &known.place.affinity);
+  return known.place;
 }
 
 // A wrong guess is replaced by the next processor in turn.
-pid_t FaultingThreads::processor_on(int core, Time since) {
+FaultingThreads::Place FaultingThreads::processor_on(int core, Time since) {
   const auto is_processor = [](const auto& known) { return known.second.is_processor; };
   auto guess = std::find_if(threads_.lower_bound(guessed_processor_), threads_.end(), is_processor);
   if (guess == threads_.end()) guess = std::ranges::find_if(threads_, is_processor);
   if (guess != threads_.end()) {
-    const std::optional<int> found = core_of(guess->second, since);
-    if (found == core) return guess->first;
+    const Place found = place_of(guess->first, guess->second, since);
+    if (found.core == core) return found;
     guessed_processor_ = guess->first + 1;
-    if (!found) threads_.erase(guess);
+    if (!found.core) threads_.erase(guess);
   }
   find_processors();
-  return 0;
+  return {core};
 }
 
 FaultingThreads::GuestThread& FaultingThreads::add(pid_t thread, Fd stat) {

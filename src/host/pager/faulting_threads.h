@@ -4,6 +4,8 @@
 // processor. Nothing tells which processor that is, so each such fault checks one guess.
 #pragma once
 
+#include <sched.h>
+
 #include <map>
 
 #include "base/units.h"
@@ -16,6 +18,8 @@ class FaultingThreads {
   struct Place {
     std::optional<int> core;
     pid_t thread = 0;  // The guest's thread that waits there, if that is known.
+    bool is_real_time = false;
+    cpu_set_t affinity{};
   };
 
   // `process` is the guest's folder in /proc.
@@ -27,13 +31,13 @@ class FaultingThreads {
  private:
   struct GuestThread {
     Fd stat;
-    std::optional<int> core;
+    Place place;
     Time seen_at{};
     bool is_processor = false;
   };
 
-  static std::optional<int> core_of(GuestThread& known, Time since);
-  pid_t processor_on(int core, Time since);
+  static Place place_of(pid_t thread, GuestThread& known, Time since);
+  Place processor_on(int core, Time since);
   GuestThread& add(pid_t thread, Fd stat);
   void find_processors();
 

@@ -21,6 +21,7 @@ class ThreadStat {
   static std::optional<ThreadStat> read(const Fd& file);
 
   int core() const { return static_cast<int>(field(39)); }
+  bool is_real_time() const { return field(40) != 0; }
   bool is_kernels() const;
   bool has_run_a_guest() const { return field(43) > 0; }
   // To the nearest tick of the clock.

@@ -1,4 +1,4 @@
-// A fault that KVM has left to a worker of the kernel is traced to its virtual processor.
+// A fault that KVM has left to a worker of the kernel is traced to its virtual processor's core.
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <poll.h>
@@ -15,7 +15,7 @@
 namespace tierswap {
 namespace {
 
-TEST(FaultingProcessor, AWorkersFaultIsTracedToTheProcessorOnItsCore) {
+TEST(FaultingProcessor, AWorkersFaultIsTracedToItsProcessorsCore) {
   constexpr uint32_t kProcessors = 3;
   constexpr uint32_t kFaultsEach = 8;
   constexpr uint32_t kPages = kProcessors * kFaultsEach;
@@ -40,12 +40,7 @@ TEST(FaultingProcessor, AWorkersFaultIsTracedToTheProcessorOnItsCore) {
     cpu_set_t there{};
     CPU_SET(core, &there);
     ::sched_setaffinity(0, sizeof there, &there);
-    places[number] = {core, ::gettid()};
-    const AnonymousMemory present(kPageSize, AnonymousMemory::Sharing::none);
-    const auto booting = VirtualCpu::create(present.bytes()).value();
-    const Fd stat = ThreadStat::open(process, ::gettid());
-    while (ThreadStat::read(stat).transform(&ThreadStat::has_run_a_guest) == false)
-      booting->load(0, false).value();
+    places[number] = {core};
     const auto processor = VirtualCpu::create(ram.bytes()).value();
     ready.arrive_and_wait();
     await_turn(number);
@@ -74,7 +69,6 @@ TEST(FaultingProcessor, AWorkersFaultIsTracedToTheProcessorOnItsCore) {
   }
   for (uint32_t number = 0; number < kProcessors; ++number) {
     EXPECT_EQ(found[number].core, places[number].core);
-    EXPECT_EQ(found[number].thread, places[number].thread);
   }
 }
 

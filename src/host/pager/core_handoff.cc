@@ -77,8 +77,7 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
   const Time began = std::chrono::steady_clock::now();
   const FaultingThreads::Place place = look_up(thread, began - tuning::kCoreCheckInterval);
   const std::optional<int> core = place.core;
-  const pid_t waiter = place.thread;
-  const bool is_other_thread = std::exchange(last_thread_, waiter) != waiter || waiter == 0;
+  const bool is_other_thread = std::exchange(last_thread_, thread) != thread;
   const bool is_other_core = std::exchange(last_core_, core) != core;
   turn_taking_ =
       std::lerp(turn_taking_, is_other_thread && is_other_core ? 1 : 0, tuning::kTurnTakingWeight);
@@ -88,7 +87,7 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
   // A real-time thread may have driven both threads from that core since it was looked up.
   if (core != ::sched_getcpu() && threads_.locate(thread, began).core == core) move_to(*core);
   own_core_ = ::sched_getcpu();
-  if (core == own_core_ && waiter == thread) awaited_ = page;
+  if (core == own_core_ && place.is_guests) awaited_ = page;
 }
 
 CoreHandoff::Binding::Binding(PageRange pages) {
@@ -162,7 +161,7 @@ void CoreHandoff::release() {
 FaultingThreads::Place CoreHandoff::look_up(pid_t thread, Time since) {
   const FaultingThreads::Place place = threads_.locate(thread, since);
   if (!place.core || !CPU_ISSET(*place.core, &allowed_)) return {};
-  if (place.thread == 0) return place;
+  if (!place.is_guests) return place;
   if (place.is_real_time || !may_bind(place.affinity, *place.core)) return {};
   return place;
 }

@@ -23,7 +23,6 @@ class ThreadStat {
   int core() const { return static_cast<int>(field(39)); }
   bool is_real_time() const { return field(40) != 0; }
   bool is_kernels() const;
-  bool has_run_a_guest() const { return field(43) > 0; }
   // To the nearest tick of the clock.
   bool began_after(Duration since_boot) const;
 

@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include "host/pager/tuning.h"
+#include "io/linux/fibers.h"
 #include "io/linux/spare_cores.h"
 
 namespace tierswap {
@@ -23,16 +24,20 @@ FaultThread::FaultThread(const Userfaultfd& faults, CoreHandoff handoff,
       handoff_(std::move(handoff)),
       observer_(observer),
       closing_(make_eventfd()),
-      thread_([this, on_error = std::move(on_error)] {
-        if (const Result<> ran = run(); !ran) on_error(ran.error());
+      thread_([this, on_error = std::move(on_error)](const std::stop_token& closed) {
+        if (const Result<> ran = run(closed); !ran) on_error(ran.error());
       }) {}
 
 FaultThread::~FaultThread() { ::eventfd_write(closing_.get(), 1); }
 
-Result<> FaultThread::run() {
+Result<> FaultThread::run(const std::stop_token& closed) {
   ::pthread_setname_np(::pthread_self(), "faults");
   handoff_.start();
-  std::array<uffd_msg, tuning::kMaxFaultsAtOnce> buffer;
+  Result<> outcome;
+  Fibers fibers(faults_.fd(), tuning::kMaxOverlappedFaults, [&] {
+    if (Result<> served = serve(); !served) outcome = std::move(served);
+    return outcome && !closed.stop_requested();
+  });
   for (;;) {
     Waits waits{{{closing_.get(), POLLIN, 0}, {faults_.fd(), POLLIN, 0}}};
     await(waits);
@@ -41,9 +46,7 @@ Result<> FaultThread::run() {
     if ((waits[1].revents & POLLERR) != 0) {
       return fail(Code::invalid, "the guest's userfaultfd must not block");
     }
-    const Result<std::span<uffd_msg>> events = faults_.read(buffer);
-    if (!events) return fail(events);
-    if (Result<> served = serve(*events); !served) return served;
+    if (!fibers.run()) return outcome;
   }
 }
 
@@ -62,7 +65,11 @@ void FaultThread::await(Waits& waits) {
   last_wait_ = std::chrono::steady_clock::now() - began;
 }
 
-Result<> FaultThread::serve(std::span<const uffd_msg> events) {
+Result<> FaultThread::serve() {
+  std::array<uffd_msg, tuning::kMaxFaultsAtOnce> buffer;
+  const Result<std::span<uffd_msg>> read = faults_.read(buffer);
+  if (!read) return fail(read);
+  const std::span events = *read;
   if (events.empty()) return {};
   std::array<Fault, tuning::kMaxFaultsAtOnce> faults;
   for (size_t i = 0; i < events.size(); ++i) {

@@ -1,5 +1,6 @@
 // The thread that takes one guest's faults from its userfaultfd, and hands them to the pager. Each
-// guest has its own, so no fault waits behind another guest's. LinuxGuestMemory owns it.
+// guest has its own, so no fault waits behind another guest's. Nor does one wait for
+// another's read, since the thread takes new faults meanwhile. LinuxGuestMemory owns it.
 #pragma once
 
 #include <poll.h>
@@ -26,9 +27,9 @@ class FaultThread {
  private:
   using Waits = std::array<pollfd, 2>;
 
-  Result<> run();
+  Result<> run(const std::stop_token& closed);
   void await(Waits& waits);
-  Result<> serve(std::span<const uffd_msg> events);
+  Result<> serve();
 
   const Userfaultfd& faults_;
   CoreHandoff handoff_;

@@ -1,11 +1,11 @@
 #include "io/linux/blocking_tls_connection.h"
 
 #include <openssl/err.h>
-#include <poll.h>
 
 #include <boost/endian/conversion.hpp>
 
 #include "io/linux/fd.h"
+#include "io/linux/fibers.h"
 
 namespace tierswap {
 namespace {
@@ -43,7 +43,7 @@ class BlockingTlsConnection final : public BlockingConnection {
   void receive(Time deadline, OnMessage then) override {
     std::optional<Bytes> message = take_message();
     for (bool is_late = false; !message && is_open() && !is_late; is_late = now() >= deadline) {
-      sleep(std::max<Duration>(deadline - now(), 0s));
+      wait_for({.readable = socket_.get(), .until = deadline});
       read_socket();
       message = take_message();
     }
@@ -52,12 +52,6 @@ class BlockingTlsConnection final : public BlockingConnection {
 
  private:
   void close() { socket_ = Fd(); }
-
-  void sleep(Duration limit) const {
-    pollfd readable{socket_.get(), POLLIN, 0};
-    const timespec timeout{limit / 1s, (limit % 1s).count()};
-    ::ppoll(&readable, 1, &timeout, nullptr);
-  }
 
   void read_socket() {
     const std::span<char> room = session_.room();

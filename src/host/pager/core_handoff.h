@@ -54,7 +54,8 @@ class CoreHandoff {
       : process_(process), pinned_(pinned), threads_(process) {}
 
   void start();
-  // Call these around the work for a fault of that thread on that page.
+  // Call these around the work for a fault of that thread on that page. Of faults that overlap,
+  // only the last may have its thread bound.
   void begin(pid_t thread, PageNo page);
   void end();
 

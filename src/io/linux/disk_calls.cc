@@ -9,6 +9,7 @@
 #include <climits>
 
 #include "base/limits.h"
+#include "io/linux/fibers.h"
 #include "io/linux/spare_cores.h"
 #include "io/linux/tuning.h"
 
@@ -38,6 +39,7 @@ struct Run {
   uint64_t start = 0;
   uint64_t end = 0;
   std::vector<iovec> parts;
+  bool is_in_flight = false;
   bool is_done = false;
 };
 
@@ -50,7 +52,7 @@ bool any_overlap(const std::vector<Run>& runs) {
 }
 
 // Starts many transfers together, for a thread that then waits for them all. A run that it leaves
-// undone, for any reason, is the caller's.
+// undone, for any reason, is the caller's. A thread's fibers share its ring.
 class Ring {
  public:
   static Ring& of_this_thread() {
@@ -59,7 +61,9 @@ class Ring {
   }
 
   Ring(const Ring&) = delete;
-  ~Ring() { close(); }
+  ~Ring() {
+    if (exists_) ::io_uring_queue_exit(&ring_);
+  }
 
   bool is_open() const { return is_open_; }
 
@@ -73,37 +77,41 @@ class Ring {
         ::io_uring_sqe_set_data(entry, &run);
       }
       const int submitted = ::io_uring_submit(&ring_);
+      is_open_ = std::cmp_equal(submitted, count);  // The rest must never start.
+      const std::span started = runs.first(std::max(submitted, 0));
+      for (Run& run : started) run.is_in_flight = true;
       on_started();
-      for (int i = 0; i < submitted; ++i) await_one();
-      if (std::cmp_not_equal(submitted, count)) close();  // The rest must never start.
+      for (const Run& run : started) await(run, {});
       runs = runs.subspan(count);
     }
   }
 
-  void poll_for(Duration limit) const {
-    const Time until = std::chrono::steady_clock::now() + limit;
-    while (::io_uring_cq_ready(&ring_) == 0 && std::chrono::steady_clock::now() < until) {
-    }
+  void poll_for(const Run& run, Duration limit) {
+    await(run, {.until = std::chrono::steady_clock::now() + limit, .is_polling = true});
   }
 
  private:
-  Ring() : is_open_(::io_uring_queue_init(tuning::kConcurrentTransfers, &ring_, 0) == 0) {}
+  Ring() : exists_(::io_uring_queue_init(tuning::kConcurrentTransfers, &ring_, 0) == 0) {}
 
-  void await_one() {
-    io_uring_cqe* done = nullptr;
-    for (int error = 0; (error = ::io_uring_wait_cqe(&ring_, &done)) != 0;) {
-      ensure(error == -EINTR, "a transfer that was submitted can be awaited");
-    }
-    Run& run = *static_cast<Run*>(::io_uring_cqe_get_data(done));
-    run.is_done = std::cmp_equal(done->res, run.end - run.start);
-    ::io_uring_cqe_seen(&ring_, done);
+  void await(const Run& run, ThreadWait wait) {
+    wait.readable = ring_.ring_fd;
+    wait.is_over = [&] { return !run.is_in_flight; };
+    for (reap(); run.is_in_flight && std::chrono::steady_clock::now() < wait.until; reap())
+      wait_for(wait);
   }
-  void close() {
-    if (std::exchange(is_open_, false)) ::io_uring_queue_exit(&ring_);
+
+  void reap() {
+    for (io_uring_cqe* done = nullptr; ::io_uring_peek_cqe(&ring_, &done) == 0;) {
+      Run& run = *static_cast<Run*>(::io_uring_cqe_get_data(done));
+      run.is_in_flight = false;
+      run.is_done = std::cmp_equal(done->res, run.end - run.start);
+      ::io_uring_cqe_seen(&ring_, done);
+    }
   }
 
   io_uring ring_{};
-  bool is_open_;
+  bool exists_;
+  bool is_open_ = exists_;
 };
 
 // Writing part of a block that is not in the kernel's cache would wait for a read of the rest.
@@ -147,7 +155,7 @@ bool read_together(int file, std::span<NvmRead*> reads, uint64_t sector_size, Ca
   ring.transfer(::io_uring_prep_readv, file, runs, [&] {
     std::exchange(meanwhile, [] {})();
     // A core that goes to sleep takes a third as long to wake as a fast disk takes to read.
-    if (reads.size() == 1 && has_spare_cores()) ring.poll_for(tuning::kReadPollTime);
+    if (reads.size() == 1 && has_spare_cores()) ring.poll_for(runs[0], tuning::kReadPollTime);
   });
   meanwhile();
   for (size_t i = 0; i < reads.size(); ++i) {

@@ -11,6 +11,7 @@
 #include "base/limits.h"
 #include "base/task.h"
 #include "io/linux/disk_calls.h"
+#include "io/linux/fibers.h"
 #include "io/linux/fixed_file.h"
 #include "io/linux/read_ring.h"
 #include "io/linux/thread_pool.h"
@@ -180,9 +181,8 @@ class NvmFile final : public Nvm {
   void add_read_latency(Callback meanwhile) const {
     const Time done = loop_.now() + options_.read_latency;
     meanwhile();
-    std::this_thread::sleep_until(done - tuning::kMaxLatencySpin);
-    while (loop_.now() < done) {
-    }
+    wait_for({.until = done - tuning::kMaxLatencySpin});
+    wait_for({.until = done, .is_polling = true});
   }
 
   Result<> write_blocking(std::span<const NvmWrite> writes) {

@@ -26,6 +26,13 @@ constexpr size_t kMaxWorkers = 8;
 // A loop reports its longest turn of the last one to two of these, which spans a usual scrape.
 constexpr Duration kLongestTurnWindow = 1min;
 
+// ---- Fibers.
+
+// A fault takes about 30 KiB, and only what is touched is allocated.
+constexpr size_t kFiberStackBytes = 256 * kKiB;
+// Starting another job takes about this long, so a shorter wait is spent spinning.
+constexpr Duration kMinOverlappedWait = 15us;
+
 // ---- Direct I/O.
 
 // So many of one thread's reads or writes are with the device at once.

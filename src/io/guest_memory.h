@@ -40,9 +40,10 @@ class GuestMemory {
    public:
     virtual ~Observer() = default;
 
-    // Called on the guest's own fault thread, never on two threads at once. Each wait is reported
-    // once, so not again to a later observer until the page is woken. The observer runs `prepare`
-    // before it installs a page. That takes microseconds, so it is best run during the page's read.
+    // Called on the guest's own fault thread, never on two threads at once, but possibly again
+    // while a call waits for a read. Each wait is reported once, so not again to a later observer
+    // until the page is woken. The observer runs `prepare` before it installs a page. That takes
+    // microseconds, so it is best run during the page's read.
     virtual void on_faults(std::span<const Fault> faults, Callback prepare) = 0;
   };
 

@@ -40,6 +40,8 @@ constexpr uint32_t kAdoptedPagesPerTurn = 4096;
 
 // The faults that are taken from the kernel, and served, together.
 constexpr size_t kMaxFaultsAtOnce = 8;
+// So many such batches can wait for their reads at once, which is enough to keep the thread busy.
+constexpr size_t kMaxOverlappedFaults = 8;
 // Moving costs as much as a fault, so the thread does not follow guest threads that take turns. The
 // first is the share of faults that may come from another of them, and the second each one's
 // weight.
@@ -57,8 +59,6 @@ constexpr double kMaxRealTimeShare = 0.5;
 constexpr size_t kMaxFollowedThreads = 8;
 // Each core has a few workers, which come and go.
 constexpr size_t kMaxKnownKernelWorkers = 1024;
-// Looking for a guest's virtual processors takes 10 to 20 us for each of its threads.
-constexpr Duration kProcessorSearchIntervalPerThread = 1s;
 
 // Reports to the loop.
 

@@ -54,6 +54,6 @@ Polling for the pool gains 2 to 4% of the stall, but the p99 is what misses its 
 
 ## What is left
 
-With the guest pinned for good, so that nothing moves and nothing is bound, a local fault still took 120 µs, against 162 in the same run. So the handoff as a whole is worth a quarter of a fault.
+With the guest pinned for good, so that nothing moves and nothing is bound, and with the prefetcher and the fingerprint deferred, a local fault still took 120 µs, against 162 in the same run. So the handoff as a whole is worth at most a quarter of a fault.
 On `vms`, where 3% of faults move, a local fault is 16 µs of delivery, 7 of lookup, 22 of reading and finding the core, 12 of decompression, 18 of installing, 5 after that and 18 of wake-up.
-No design of the path will halve that on these machines. Fewer faults, and fewer from the pool, can.
+No design here came near to halving that. Fewer faults, and fewer from the pool, are the better lead.

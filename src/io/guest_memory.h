@@ -40,9 +40,10 @@ class GuestMemory {
    public:
     virtual ~Observer() = default;
 
-    // Called on the guest's own fault thread, never on two threads at once. Each wait is reported
-    // once, so not again to a later observer until the page is woken. The observer runs `prepare`
-    // before it installs a page. That takes microseconds, so it is best run during the page's read.
+    // Called on the guest's own fault thread, never on two threads at once, but possibly again
+    // while a call waits for a read. Each wait is reported once, so not again to a later observer
+    // until the page is woken. The observer runs `prepare` before it installs a page. That takes
+    // microseconds, so it is best run during the page's read.
     virtual void on_faults(std::span<const Fault> faults, Callback prepare) = 0;
   };
 
@@ -101,7 +102,8 @@ class GuestMemory {
   // and the kernel maps it again at the next touch, without the pager. Both calls are only hints:
   // the guest may unmap late or never, and where its page table cannot be read nothing is mapped.
   virtual std::vector<bool> mapped(PageRange pages) const = 0;
-  virtual void unmap(PageRange pages) = 0;  // For the loop.
+  virtual void unmap(
+      std::span<const PageRange> ranges) = 0;  // For the loop. One or more, in order.
 
   // A step in serving a fault begins now. Nothing depends on it but measurements.
   virtual void stamp(FaultStep /*step*/) {}

@@ -40,6 +40,8 @@ constexpr uint32_t kAdoptedPagesPerTurn = 4096;
 
 // The faults that are taken from the kernel, and served, together.
 constexpr size_t kMaxFaultsAtOnce = 8;
+// So many such batches can wait for their reads at once, which is enough to keep the thread busy.
+constexpr size_t kMaxOverlappedFaults = 8;
 // Moving costs as much as a fault, so the thread does not follow guest threads that take turns. The
 // first is the share of faults that may come from another of them, and the second each one's
 // weight.
@@ -57,8 +59,6 @@ constexpr double kMaxRealTimeShare = 0.5;
 constexpr size_t kMaxFollowedThreads = 8;
 // Each core has a few workers, which come and go.
 constexpr size_t kMaxKnownKernelWorkers = 1024;
-// Looking for a guest's virtual processors takes 10 to 20 us for each of its threads.
-constexpr Duration kProcessorSearchIntervalPerThread = 1s;
 
 // Reports to the loop.
 
@@ -143,6 +143,16 @@ constexpr Duration kFaultBurstDecayTime = 10s;
 constexpr uint32_t kMaxEvictionBatchPages = 64;
 // Timeouts scale with the average swap-out, so an outage counts as no more than this.
 constexpr Duration kMaxSwapOutSample = 1s;
+
+// Access tracking.
+
+// From its third use in a row a page is unmapped at one scan in 2^3, and then in 2^4. Starting at
+// the first saves more minor faults, but costs misses where the working set moves.
+constexpr uint32_t kFirstBackoffLevel = 3;
+constexpr uint32_t kMaxBackoffLevel = 4;
+// A block has gone cold if this many of its hot pages were unmapped, and this share stayed unused.
+constexpr uint32_t kMinTestedHotPages = 4;
+constexpr double kCooledShare = 0.75;
 
 // Huge pages.
 

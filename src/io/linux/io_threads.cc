@@ -30,6 +30,7 @@ struct IoThreads::Thread {
   LinuxLoop loop;
   std::jthread thread{[this] {
     ::pthread_setname_np(::pthread_self(), traffic == Traffic::bulk ? "bulk" : "urgent");
+    loop.set_workers(tuning::kWorkersPerIoThread);
     loop.run();
   }};
 };

@@ -26,6 +26,13 @@ constexpr size_t kMaxWorkers = 8;
 // A loop reports its longest turn of the last one to two of these, which spans a usual scrape.
 constexpr Duration kLongestTurnWindow = 1min;
 
+// ---- Fibers.
+
+// A fault takes about 30 KiB, and only what is touched is allocated.
+constexpr size_t kFiberStackBytes = 256 * kKiB;
+// Starting another job takes about this long, so a shorter wait is spent spinning.
+constexpr Duration kMinOverlappedWait = 15us;
+
 // ---- Direct I/O.
 
 // So many of one thread's reads or writes are with the device at once.
@@ -81,6 +88,8 @@ constexpr uint64_t kMaxUnsentBytesPerConnection = 2 * kMaxMessageBytes;
 constexpr uint64_t kReceiveBufferGrowthFactor = 16;
 // A pool node's reads take about half as much time as its segments do, at their peaks.
 constexpr size_t kIoThreadsPerUrgentOne = 3;
+// They start when they are first needed. Two can hash all that their thread can receive.
+constexpr size_t kWorkersPerIoThread = 2;
 // An I/O thread stops reading a connection while the loop has this much of it still to take. Each
 // message counts as somewhat longer than it is, for the callback that carries it.
 constexpr uint64_t kMaxUndeliveredBytes = 4 * kMiB;

@@ -224,7 +224,8 @@ class PoolNode::ConnectionHandler {
       : node_(node),
         parts_(*node.parts_),
         on_loop_(std::move(on_loop)),
-        reader_(parts_.state, parts_.store, parts_.machine.nvm.reader_for(thread)),
+        reader_(thread, parts_.state, parts_.store, parts_.machine.nvm.reader_for(thread)),
+        prechecker_(thread, parts_.machine.signer, pool_extent_bytes(parts_.machine.nvm.size())),
         log_writer_(node.parts_->record_log, thread) {}
 
   Task<pb::Reply> answer(std::string caller, pb::Request request) {
@@ -235,8 +236,7 @@ class PoolNode::ConnectionHandler {
     if (request.has_record_ledger() && caller == host_name(OwnerId{request.owner()})) {
       if (auto reply = co_await log_writer_.try_record(request)) co_return std::move(*reply);
     }
-    Precheck checked = precheck(parts_.machine.signer, pool_extent_bytes(parts_.machine.nvm.size()),
-                                request, node_named(caller).has_value());
+    Precheck checked = co_await prechecker_.check(caller, request);
     co_return co_await on_loop_(
         node_.answer(std::move(caller), std::move(request), std::move(checked)));
   }
@@ -245,7 +245,8 @@ class PoolNode::ConnectionHandler {
   PoolNode& node_;
   const Parts& parts_;
   const Server::OnLoop on_loop_;
-  const SegmentReader reader_;
+  SegmentReader reader_;
+  Prechecker prechecker_;
   RecordLog::Writer log_writer_;
 };
 

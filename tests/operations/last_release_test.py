@@ -3,6 +3,7 @@
 tools/build-revision builds that release from Git. TIERSWAP_EARLIER names another program to start from.
 """
 
+import contextlib
 import errno
 import json
 import os
@@ -153,7 +154,8 @@ class StoredPages(UpgradeTest):
             time.sleep(0.02 * 1.35 ** attempt)
             self.cluster.kill(*daemons)
             for name in daemons if reboots else ():
-                self.cluster.forget_uptime(name)
+                with contextlib.suppress(FileNotFoundError):  # It may not have got as far as its runtime folder.
+                    self.cluster.forget_uptime(name)
         self.start_this_build(*daemons)
         self.wait_whole()
         self.assertEqual(self.readable_pages(), PAGES)

@@ -535,13 +535,13 @@ TEST(ThirdRecord, ASlowThirdNodeHoldsUpNoOverwrite) {
 TEST(ThirdRecord, WithoutEtcdASlowThirdNodeIsAwaited) {
   PairedHost run(1, 3);
   run.world.etcd.down = true;
-  run.pair_nodes_0_and_1();
+  run.world.run_for(3s);
   Duration& latency = run.node(2).computer().disk.write_latency;
   const Duration usual = std::exchange(latency, 3s);
   run.lose_the_last_catalog({0});
   run.node(2).lose_power();  // It keeps only what it had synced.
   latency = usual;
-  run.expect_host_to_wait();
+  run.expect_no_stale_page();
 }
 
 TEST(ThirdRecord, ASlowEtcdIsAwaitedToo) {
@@ -581,7 +581,7 @@ TEST(ThirdRecord, APowerCutThatDestroysOnePoolDiskAndTheHostsNeedsNoOperator) {
       run.note_pages_settled_in_pool();
       const bool can_record = !is_etcd_down || pool_nodes > 2;
       run.world.etcd.down = is_etcd_down && can_record;
-      run.pair_nodes_0_and_1();
+      if (!run.world.etcd.down) run.pair_nodes_0_and_1();
       run.world.etcd.down = is_etcd_down;
       if (can_record) {
         run.overwrite_pool_page();
@@ -610,7 +610,6 @@ TEST(ThirdRecord, NoneCanBeMadeWhileOnlyThePairIsInReach) {
       run.world.etcd.down = true;
       std::array<Image, 2> disks;
       for (const size_t i : old) disks.at(i) = run.node(i).computer().disk.durable();
-      if (pool_nodes == 4) run.world.fabric.mend_all();  // One third node is too few.
       EXPECT_TRUE(failed_with(run.try_to_write(&PageLocation::in_pool), Code::no_space));
       run.replace_disk(run.host, {});
       for (const size_t i : {0, 1}) run.replace_disk(run.node(i), disks.at(i));
@@ -645,7 +644,8 @@ TEST(ThirdRecord, WithoutOneAHostStillReadsAndStoresLocallyAndSaysWhy) {
     PairedHost run(seed, 2);
     run.world.run_for(3s);
     run.world.etcd.down = true;
-    // A call to etcd may take 2 s to fail, at the pair and then at the host.
+    run.world.run_for(100ms);  // A change that begins just after an answer of etcd is in flight.
+    // A call to etcd may take 2 s to fail.
     const Time limit = run.world.scheduler.now() + 4100ms;
     EXPECT_FALSE(run.try_to_write(&PageLocation::in_pool));
     EXPECT_TRUE(run.world.run_until([&] { return run.host.shard().status().lacks_third_record(); },

@@ -379,7 +379,7 @@ TEST_F(PoolRollback, AnIdlePoolWritesNothing) {
     return std::array{node(0).status().used_bytes(), node(1).status().used_bytes(),
                       node(2).status().used_bytes()};
   };
-  world.run_for(5s);
+  world.run_for(10s);  // The last catalog may follow the last move by 5 s.
   uint64_t before = written();
   const auto used_before = used();
   world.run_for(10s);

@@ -67,6 +67,21 @@ TEST(LedgerRepair, ADrainWaitsForTwoNodesThatStay) {
   EXPECT_THAT(host.holders(), ElementsAre(1, 2));
 }
 
+TEST(DrainingWitness, WaitsAWhileForItsHostToChooseAnother) {
+  HostThatIsDown host(3);
+  pb::LedgerRoot root;
+  root.mutable_set()->add_witnesses()->set_node(0);
+  Registry registry(host.owner.computer.etcd);
+  ASSERT_TRUE(host.pool.world.run(registry.update_disk("host/0", [&](pb::DiskRecord& record) {
+    record.set_ledger_root(root.SerializeAsString());
+  })));
+  host.pool.drain(0);
+  host.pool.world.run_for(12s);
+  EXPECT_EQ(host.pool.status(0).waiting_for(), "host/0 to choose another witness");
+  host.pool.world.run_for(8s);
+  EXPECT_EQ(host.pool.status(0).state(), pb::PoolMember::LEFT);
+}
+
 TEST(CatchingUp, OneLossAfterAnotherLosesNoCatalog) {
   HostThatIsDown host(2);
   for (const uint32_t n : {0, 1, 0}) ASSERT_TRUE(host.catches_up_on_an_empty_disk(n));

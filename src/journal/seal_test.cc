@@ -104,6 +104,14 @@ TEST_F(Seal, ComesAtOnceForANewIncarnation) {
   EXPECT_TRUE(outlasts_bad_data());
 }
 
+TEST_F(Seal, ComesBeforeTheMarkerIsErased) {
+  commit_data();
+  world.run(journal->erase_marker());
+  computer.kill();
+  EXPECT_FALSE(computer.rollback_marker.counter);
+  EXPECT_TRUE(outlasts_bad_data());
+}
+
 // Of the second commit, only the sector that the two share reaches the disk.
 TEST_F(Seal, IsNotNeededToOutlastATornCommitInTheSameSector) {
   constexpr uint64_t kLength = 100;

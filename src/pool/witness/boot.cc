@@ -82,7 +82,7 @@ Task<Result<>> Boot::publish() {
       stored->issued() == incarnation_ && stored->boot() != 0 && stored->boot() != ids_.boot();
   if (stored->issued() > incarnation_ || is_issued_twice ||
       counter_in(*stored) > journal_.counter()) {
-    machine_.rollback_marker.erase();  // It must not confirm this disk at the next start.
+    co_await journal_.erase_marker();  // It must not confirm this disk at the next start.
     co_await machine_.loop.halt(fmt::format(
         "another process has served as {} since this disk did, or has started on another disk; "
         "run only one of them",

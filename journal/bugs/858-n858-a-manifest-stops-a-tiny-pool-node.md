@@ -1,6 +1,6 @@
 # N858: A large manifest stops a tiny pool node that is full
 
-Found by a developer, while [N817](817-n817-records-outgrow-their-limits.md) was being fixed. It is open.
+Found by a developer, while [N817](817-n817-records-outgrow-their-limits.md) was being fixed. It is mended with [the ledger](../481-a-witness-decides-nothing.md): a manifest leaves half of the free room.
 
 ## How it showed
 

@@ -41,7 +41,13 @@ void CatalogMaker::note_entry(Serial name) {
 
 uint64_t CatalogMaker::update() {
   const Serial dead_below = horizon();
-  if (made_ == 0 || segments_.has_changes() || dead_below != decode(head_.horizon())) {
+  // Pages that are freed on their way to the pool were counted as listed, and change no segment.
+  const bool has_emptied_vm = std::ranges::any_of(listed_, [&](const auto& entry) {
+    const VmState* vm = entry.second.back().pages > 0 ? index_.find(entry.first) : nullptr;
+    return vm && vm->used_pages() == 0;
+  });
+  if (made_ == 0 || segments_.has_changes() || has_emptied_vm ||
+      dead_below != decode(head_.horizon())) {
     const Serial number{epoch_, ++made_};
     made_at_ = loop_.now();
     const std::set<Serial> changes = segments_.take_changes();

@@ -57,6 +57,7 @@ class Host final : public Node {
   // faults of a schedule still last, and not 33 s later.
   uint32_t kernel_boots = 0;
   AllowedFailures allowed_failures;
+  bool may_lack_drops = false;  // etcd has lost some that only it had, since the cluster healed.
   Time last_lacked_room = Time::min();
   uint64_t max_charged_journal_bytes = 0;  // So far. A log outlasts the VMs that made it long.
   std::map<std::string, Tenant> tenants;

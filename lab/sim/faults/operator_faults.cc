@@ -1,4 +1,6 @@
 #include "base/rare_path.h"
+#include "format/serial.h"
+#include "registry/record_json.h"
 #include "sim/faults/faults.h"
 #include "sim/violation.h"
 
@@ -136,8 +138,24 @@ Task<> restore_etcd(Cluster& cluster) {
   co_await restore_etcd_now(cluster);
 }
 
+// While a host cannot reach the pool, etcd alone records its drops.
+static bool only_etcd_knows(Cluster& cluster, const Host& host) {
+  const auto record = cluster.world.etcd.keys.find("disks/" + host.name());
+  if (record == cluster.world.etcd.keys.end()) return false;
+  pb::LedgerRoot root;
+  root.ParseFromString(from_json<pb::DiskRecord>(record->first, record->second)->ledger_root());
+  const auto knows_drops = [&](PoolServer* server) {
+    const Disk& disk = server->computer().disk;
+    const auto state = state_on(disk.as_it_reads(), disk.size(), server->options());
+    return state &&
+           state->catalog_of(host.options().owner).number() > decode(root.head().catalog());
+  };
+  return !root.dropped_versions().empty() && std::ranges::count_if(cluster.pool(), knows_drops) < 2;
+}
+
 Task<> restore_etcd_beside_lost_disks(Cluster& cluster) {
   co_await wait_until_mid_operation(cluster, any_node(cluster));
+  for (Host& host : cluster.hosts) host.may_lack_drops |= only_etcd_knows(cluster, host);
   rare_path<"sim: etcd goes back beside lost disks">();
   co_await restore_etcd_now(cluster);
 }

@@ -37,7 +37,7 @@ void give_orders_after_restore(Cluster& cluster) {
     spdlog::debug("an operator decides for {}, which waits for {}", host.name(), awaited);
     if (host.remedy() == pb::TRUST_DISK) {
       decide_on_disk(cluster, host);
-    } else if (cluster.pool_may_have_lost_pages()) {
+    } else if (cluster.pool_may_have_lost_pages() || host.may_lack_drops) {
       std::ignore = host.discard_pages();
     } else {
       rare_path<"sim: an operator trusts a catalog after a restore">();

@@ -62,4 +62,5 @@ The model still judges every read.
 
 ## The simulated operator
 
-It may trust or empty a disk once two pool nodes have been lost or drained since the cluster last healed, and trust a catalog after three, a restore of etcd counting as one. It no longer discards pages for a forgotten refusal.
+It may trust or empty a disk once two pool nodes have been lost or drained since the cluster last healed, and trust a catalog after three, a restore of etcd counting as one. It discards pages if a restore has lost a drop that two pool nodes did not have, as it did for a refusal.
+That rule was missing at first. In one mixed seed it gave `trust-catalog` there, and a freed page came back.

@@ -19,7 +19,8 @@ So the loop's work follows the number of hosts and of changed segments, and not 
 
 The ring has one copy, since it holds only a moment's records. A node that finds a batch missing, by a later batch or by the rollback marker, takes new ids, and hosts count it as a lost witness.
 
-Its gain has not been measured on a quiet machine yet.
+Its gain has not been measured. In two short runs of `bench fleet --guests nbd` with 4 hosts for each node, the busiest pool thread used 16 and 23% of a core.
+The disk was saturated by other work, and commit p99 was 0.8 s in the second. Slow syncs make larger batches, so those shares flatter it.
 
 ## What else a pool node does
 

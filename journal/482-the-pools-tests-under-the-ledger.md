@@ -1,11 +1,13 @@
 # The pool's tests under the ledger
 
-These lists are for an independent check, which they have not had yet. [Journal 476](476-the-hosts-tests-under-the-ledger.md) has the host's. Tests in which only a message's name or the protocol's number changed are left out.
+These lists are for an independent check, which only the first has had. [Journal 476](476-the-hosts-tests-under-the-ledger.md) has the host's. Tests in which only a message's name or the protocol's number changed are left out.
 
 ## Check these first: a restore must now be announced
 
 These eight restored etcd without beginning an era. The former protocol still gave right answers in them. **Under the ledger each read a stale page,** so each now announces its restore, as etcd's supervisor does.
 In each, the host loses its disk too, and a pool disk is lost or old. So an external etcd whose restore nobody announces is a wider hole than it was. It could already cost a write that only etcd had recorded.
+
+**An independent review did not accept this change.** It blocks the ledger's release until these eight pass as they were.
 
 | Test | It now expects |
 |---|---|

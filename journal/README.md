@@ -87,6 +87,10 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [412 Reading a copy back before an eviction](412-reading-a-copy-back-before-an-eviction.md) | An unchanged page leaves only once a stored copy has read right |
 | [427 Guards around QEMU: numbers shared with C, and kernels](427-guards-that-never-fired.md) | Numbers that are shared with C are checked against a C compiler, and only Linux 6.1.8 or later pages a guest |
 | [440 The handoff still pays, and the work around a fault is a small part of it](440-the-handoff-still-pays.md) | Nothing changed: no design gained more than 8%, and skipping the handoff lost |
+| [445 A poller for all guests lost again](445-a-poller-for-all-guests-again.md) | None of seven forms beat the handoff |
+| [446 Cheaper handoffs, and a gain that only hid its cost](446-cheaper-handoffs.md) | Following a guest that migrates only moved its wait to where stall does not count it |
+| [447 One fault thread overlaps its guest's reads](447-overlapping-a-guests-faults.md) | A guest's other faults are served while one waits for its read |
+| [448 Why guests stall more through KVM](448-why-kvm-guests-stall-more.md) | On a software KVM, over half of the stall is faults that the pager never gets |
 
 ## Placement
 
@@ -124,8 +128,9 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [345 A loop that starved its own queue](345-a-loop-that-starved-its-own-queue.md) | Endless input delayed posted callbacks by 12 s, and writes were refused; they now get half of the time |
 | [346 Three questions about reuse](346-three-questions-about-reuse.md) | A log is 19% faster in a storm; small gaps with direct I/O; `uneven` stalls because of its faults, not for room |
 | [347 `pingpong` against the older build](347-pingpong-against-the-older-build.md) | LRFU misses every page of a loop; eight options, of which the one that mends that costs real programs 31% more faults |
-| [443 Keeping a pool copy after a write fault](443-keeping-a-pool-copy-after-a-write-fault.md) | Built and taken out, until an overwrite no longer waits for the pool |
+| [443 Keeping a pool copy after a write fault](443-keeping-a-pool-copy-after-a-write-fault.md) | Built, taken out, and put back once an overwrite no longer waited for the pool |
 | [444 Constants that did not lower stall](444-constants-that-did-not-lower-stall.md) | Less spare NVM, colder prefetches and readier loans gained nothing certain |
+| [456 Prefetching neighbours](456-prefetching-neighbours.md) | The neighbours of a lone miss come with it, if they have a chance of 0.35 |
 
 ## Disks, sockets and the loop
 
@@ -150,6 +155,8 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [360 Restarting a large host](360-restarting-a-large-host.md) | Workers rebuild the page tables, and a pager finds its resident pages in a bitmap |
 | [361 The daemon's memory](361-the-daemons-memory.md) | Sparse tables halve it, and the DRAM tier now returns what it lends; 1% is still missed |
 | [362 Long turns on a host](362-long-turns-on-a-host.md) | Eight kinds of work that grew with pages or segments now go in slices |
+| [471 Where a durable write waits](471-where-a-durable-write-waits.md) | Hand-overs between threads cost as much as the syncs |
+| [480 One sync for each commit](480-one-sync-for-each-commit.md) | The seal rides with the next commit |
 
 ## Bounds on a tenant
 
@@ -179,6 +186,10 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [353 Storms on separate machines, again](353-storms-on-machines-again.md) | Admitting and removing meet their aims; the network accounts for most of a grant's tail |
 | [422 What `pool rm` may claim](422-what-pool-rm-may-claim.md) | Partners read their copies first, and a loss is stated only from a fresh inventory |
 | [423 A repair may wait](423-a-repair-may-wait.md) | After some damage a second copy waits, and no record is given up meanwhile |
+| [460 A pool node's threads](460-a-pool-nodes-threads.md) | Reads, TLS and checks run on the connections' threads |
+| [465 Pool nodes grant turns to upload](465-upload-permits.md) | Overload queues on the hosts, and the one that has uploaded least goes next |
+| [466 Halving what a storm costs the loop](466-a-storms-loop-again.md) | Workers sign segments, and a storm demotes whole extents |
+| [470 Reporting dead pool pages late](470-reporting-dead-pool-pages-late.md) | A memory guest's changes wait for no catalog |
 
 ## Old and wrong disks
 
@@ -199,6 +210,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [424 An etcd member's marker names its log](424-an-etcd-marker-names-its-log.md) | A final marker has a checksum of the log |
 | [426 Upgrades, and what a build cannot understand](426-what-a-build-cannot-understand.md) | Format 7 takes over 6, and what cannot be verified counts as silent, not as absent |
 | [415 Eras: a restore of etcd is noticed](415-eras.md) | etcd's supervisor marks a restore, and each node then hears the pool |
+| [455 Clones and the lease](455-clones-and-the-lease.md) | A start in another boot waits out the lease |
 
 ## Operating it
 

@@ -25,6 +25,11 @@ With the chosen row, `servers` prefetches 65,000 pages in place of 42,000, and u
 The last row was committed, and taken out again. The table leaves out first touches, and lacks the scenarios that stream most. `compile` faulted 1,243 times a second against a bound of 800,
 and `evaluate` showed 10 to 21% more faults on `steady`, `pingpong`, `scanner` and `unseen`. The lower rank without the further scans made an array that fits swap in too often.
 
+## On processes
+
+`servers` cut to 12 measured seconds, on a 32-core AMD VM, in single runs of one build with a switch: 63,700 demand swap-ins without neighbours and 57,700 with them, for 136 and 146 MiB written.
+Guests used at least 69% of the prefetches, against 78%. The VM's own host was busy, so the runs' stalls cannot be compared ([457](457-sharper-demotion-and-the-balancer.md)). The hostile scenarios were not run.
+
 ## What lost
 
 These are against a first version of the neighbours, with 110.5 on `servers` and 35.1 on `vms`.

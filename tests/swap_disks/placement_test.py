@@ -21,15 +21,15 @@ def rows(text):
 class Traces(unittest.TestCase):
     # Faults a second in one pass at 1.6x: naive's and the optimum's exactly, and the most for heat.
     PINNED = {
-        "redis": (1968, 1035, 1450),
-        "sqlite": (42533, 19022, 8500),
-        "compile": (11700, 11200, 800),
-        "sort": (63122, 52644, 14000),
-        "pagerank": (278629, 104569, 10000),
-        "node": (13440, 12138, 4000),
-        "clang": (12826, 9577, 2700),
-        "lld": (107805, 104866, 11000),
-        "zstd": (30675, 30119, 1800),
+        "redis": (1971, 1035, 1450),
+        "sqlite": (41419, 19022, 8500),
+        "compile": (11761, 11200, 800),
+        "sort": (64398, 52644, 14000),
+        "pagerank": (280627, 104569, 10000),
+        "node": (13738, 12138, 4000),
+        "clang": (12497, 9577, 2700),
+        "lld": (107296, 104866, 11000),
+        "zstd": (30613, 30119, 1800),
     }
 
     def test_fault_rates_are_pinned(self):

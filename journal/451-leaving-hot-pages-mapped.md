@@ -57,3 +57,12 @@ One run each, on a busy machine, so only the counts mean anything. These backed 
 | Redis in `bench-live`: minor faults for each request | 0.19 | 0.07 |
 
 **In runs of a minute the aim is missed.** Most of their minor faults are first touches of pages that were unmapped while the guests warmed, and no page has a history yet.
+
+## Taken out for now
+
+The commit "Leave hot pages mapped" failed two simulated tests, and was reverted. Neither failure was traced.
+
+- Three busy guests on an overloaded disk got 1,630, 2,534 and 1,642 pages a second. The slowest must get 0.7 of the fastest, and had 0.75 to 0.83 in the builds just before.
+- In `GuestPage.UnchangedPagesWithGoodCopiesAreNotWrittenAgain`, 15 pages kept their copies, where over 16 must.
+
+Both were near their limits already, and have moved with unrelated changes. So the cause may be no more than another stream of random numbers, but the guests' shares should be made more even first.

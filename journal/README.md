@@ -91,6 +91,8 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [446 Cheaper handoffs, and a gain that only hid its cost](446-cheaper-handoffs.md) | Following a guest that migrates only moved its wait to where stall does not count it |
 | [447 One fault thread overlaps its guest's reads](447-overlapping-a-guests-faults.md) | A guest's other faults are served while one waits for its read |
 | [448 Why guests stall more through KVM](448-why-kvm-guests-stall-more.md) | On a software KVM, over half of the stall is faults that the pager never gets |
+| [450 Huge pages](450-huge-pages.md) | A range that is resident and nearly all in use is collapsed, and is split and checked before any hole is made |
+| [451 Leaving hot pages mapped](451-leaving-hot-pages-mapped.md) | Fewer minor faults and misses in the model; taken out until two tests pass with it |
 
 ## Placement
 

@@ -36,7 +36,6 @@ class DaemonLink {
   Result<> lock();
   Result<> connect();
   Result<> follow_next_notice();
-  void unmap(const attach::Notice& notice) const;
   void advise(PageRange pages, int advice) const;
   Result<> reconnect();
   void reconnect_loop();

@@ -410,9 +410,9 @@ std::vector<bool> LinuxGuestMemory::mapped(PageRange pages) const {
   return mapped;
 }
 
-void LinuxGuestMemory::unmap(std::span<const PageRange> ranges) {
+void LinuxGuestMemory::unmap(PageRange pages) {
   if (attach::has_backlog(link_.socket)) return;
-  attach::send_notice(link_.socket, attach::Notice::to_unmap(ranges));
+  attach::send_notice(link_.socket, attach::Notice{attach::Notice::Kind::unmap, pages});
 }
 
 void LinuxGuestMemory::stamp(FaultStep step) {

@@ -61,3 +61,15 @@ Not built: fetching the last few absent pages of a hot range, and giving a huge 
 | `chase` at 1.6x, 120,000 keys | 1.67 | 1.33 | 56, of a ring of 57 |
 
 In the second row the later build also has other changes. The program waits for 0.19 of each second there, against 0.16 before.
+
+On an idle AMD VM, huge pages and the back-off of [451](451-leaving-hot-pages-mapped.md) together took turns with the same commit without either. The four benchmarks ran side by side, on cores of their own. One run of `vms` gave no result.
+
+| | Neither | Both |
+|---|---|---|
+| `chase-spare`, 100,000 keys: time | 1.14, 1.13, 1.02 | 1.05, 1.01, 0.94 |
+| `chase`, 80,000 keys: time | 1.27, 1.27, 1.30 | 1.29, 1.26, 1.31 |
+| `servers`: stall, % | 1.77, 1.70, 1.80 | 1.96, 1.94, 1.78 |
+| `vms`: stall, % | 1.21, 1.17 | 1.30, 1.28, 1.22 |
+| `vms`: MiB written | 116, 107 | 121, 133, 132 |
+
+Small pages cost little there with rings of under 50 MiB, and `chase` gained nothing although its ring was huge. The two scenarios stalled 8 to 10% more. These runs do not say which change caused that.

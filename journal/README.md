@@ -213,6 +213,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [426 Upgrades, and what a build cannot understand](426-what-a-build-cannot-understand.md) | Format 7 takes over 6, and what cannot be verified counts as silent, not as absent |
 | [415 Eras: a restore of etcd is noticed](415-eras.md) | etcd's supervisor marks a restore, and each node then hears the pool |
 | [455 Clones and the lease](455-clones-and-the-lease.md) | A start in another boot waits out the lease |
+| [479 The ledger is built, and does not run yet](479-the-ledger-is-built.md) | It stays out of the tree until it has passed its gates |
 
 ## Operating it
 

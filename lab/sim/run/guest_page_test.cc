@@ -239,6 +239,35 @@ TEST(GuestPage, UnchangedPagesWithGoodCopiesAreNotWrittenAgain) {
   }
 }
 
+// KVM asks for a writable page even if its guest only reads.
+TEST(GuestPage, AWriteFaultThatChangesNothingLeavesThePageInThePool) {
+  PooledGuest run;
+  std::map<PageNo, Version> versions;
+  std::vector<ContentId> contents;
+  for (PageNo page = 0; page < kPages; ++page)
+    contents.push_back(run.world.run(run.memory->access(page, std::nullopt)));
+  run.world.run_for(1s);
+  for (PageNo page = 0; page < kPages; ++page) {
+    if (run.memory->is_saved(page) && run.location_of(page).in_pool())
+      versions[page] = run.memory->noted_version(page);
+  }
+  ASSERT_GT(versions.size(), 64);
+
+  run.guest(0).set_limits({.entitlement = kPages}, false);
+  for (PageNo step = 0; step < kPages; ++step) {
+    const PageNo page = step * (step + 1) / 2 % kPages;  // Each once, in no order to prefetch by.
+    if (versions.contains(page)) run.world.run(run.memory->access(page, contents[page]));
+  }
+  run.world.run_for(1s);
+  run.guest(0).set_limits({.entitlement = 16}, false);
+  ASSERT_TRUE(run.world.run_until([&] { return run.memory->held_pages() <= 16; }));
+  const auto kept = std::ranges::count_if(versions, [&](const auto& before) {
+    return run.memory->is_saved(before.first) &&
+           run.memory->noted_version(before.first) == before.second;
+  });
+  EXPECT_GT(kept, std::ssize(versions) * 3 / 4);
+}
+
 TEST(GuestPage, AGuestThatNeedsNothingFromTwoAbsentNodesOfFourRunsOn) {
   PooledGuest run(2);
   for (int added = 0; added < 2; ++added) run.cluster.add_pool_node().start();

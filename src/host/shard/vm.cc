@@ -386,10 +386,8 @@ void Vm::note_resident(PageNo page, Need need) {
   index_writer_.set_in_guest(state_, page, true);
   dram_.erase(entry.version);
   const Tier tier = entry.location.in_pool() ? Tier::pool : Tier::local;
-  // A later overwrite would wait for a catalog of its own, so a pool copy that is sure to be stale
-  // goes now, with others.
-  const bool keeps_copy = state_.ranking->keeps_copy(state_.table.heat_or_none(page), need, tier) &&
-                          (tier == Tier::local || need != Need::write);
+  // A write fault does not show that the copy will be stale: KVM makes one for a read too.
+  const bool keeps_copy = state_.ranking->keeps_copy(state_.table.heat_or_none(page), need, tier);
   if (keeps_copy || unwanted_copies_.size() == tuning::kMaxSwapCacheDropsPerVm) return;
   unwanted_copies_.push_back({state_.id(), page});
   if (drops_.size() == 0) drops_.spawn(drop_unwanted_copies());

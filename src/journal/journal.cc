@@ -147,7 +147,8 @@ Task<> Journal::commit(Batch batch) {
     co_await persist(seal(counter_.commits));
   const Time began = machine_.loop.now();
   const bool seals_at_once = must_seal_at_once(batch);
-  if (!seals_at_once) {
+  static const bool trial = std::getenv("TRY_NO_SEAL") != nullptr;
+  if (!seals_at_once && !trial) {
     std::ranges::move(seal_last_commit(/*is_with_next_commit=*/true),
                       std::back_inserter(batch.writes));
   }
@@ -175,6 +176,8 @@ Task<> Journal::commit(Batch batch) {
 Task<> Journal::persist(std::vector<NvmWrite> writes, std::vector<Surroundings> surroundings) {
   for (const NvmWrite& write : writes) written_bytes_ += write.data.size();
   persisting_since_ = machine_.loop.now();
+  static const bool trial = std::getenv("TRY_POOL_POLL") != nullptr;
+  if (trial) machine_.loop.expect_requests(), machine_.loop.expect_requests();
   const auto shared = std::make_shared<const std::vector<NvmWrite>>(std::move(writes));
   Result<> persisted = co_await machine_.nvm.persist_shared(shared);
   if (failed_with(persisted, Code::corrupt)) {

@@ -158,6 +158,8 @@ Task<> Session::write(const Chunk& chunk, Charge charge) {
   whole->all_arrived = chunk.last;
   const uint64_t number = ++writes_begun_;
   const bool came_alone = changes_.held() == charge.bytes();
+  static const bool trial = std::getenv("TRY_POLL") != nullptr;
+  if (trial) loop_.expect_requests_for(poll_time());
   if (whole->status == Status::ok && !chunk.data.empty()) {
     ++whole->running;
     Result<> result = co_await shared_.disk.write(chunk.offset, chunk.data, on_timeout());

@@ -171,9 +171,13 @@ Task<Result<>> SwapDisk::write_locked(uint64_t offset, Bytes data, Time arrived,
   co_await loop_.yield();  // Reads that came with this write go before its compression.
   const Time queued = loop_.now();
   std::vector<SealedPage> sealed;
-  for (PageWrite& write : co_await sealer_.process(std::move(writes))) {
-    sealed.push_back(std::move(write.sealed));
+  static const bool trial = std::getenv("TRY_INLINE") != nullptr;
+  if (trial && !last_page_shrank_) {
+    seal(writes);
+  } else {
+    writes = co_await sealer_.process(std::move(writes));
   }
+  for (PageWrite& write : writes) sealed.push_back(std::move(write.sealed));
   if (loop_.now() > queued + tuning::kNbdOverloadedSealTime)
     overloaded_until_ = loop_.now() + tuning::kNbdFastCompressionTime;
   co_return co_await change_on_shard(pages_.store(std::move(sealed), arrived, on_timeout));

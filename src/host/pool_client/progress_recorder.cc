@@ -208,15 +208,34 @@ bool ProgressRecorder::passes_check(Node& node, CommitCounter counter,
   return true;
 }
 
+bool ProgressRecorder::needs_counter(const Link& link) {
+  const Node& node = nodes_[link->id()];
+  return node.recorded < wanted_ || !node.is_caught_up ||
+         node.connection != link->reads.connections() || node.may_miss_successor ||
+         node.asked_at < ask_since_;
+}
+
+// Shows without a sync that a node which took the last counter is still in reach. It checks no
+// fence, so it records nothing and renews no lease.
+Task<bool> ProgressRecorder::ping(Link link) {
+  Node& node = nodes_[link->id()];
+  node.sending_since = loop_.now();
+  pb::Request request;
+  request.mutable_ping();
+  if (!outcome(co_await link->reads.call(std::move(request), tuning::kProgressLateAfter)))
+    co_return false;
+  node.answered_at = loop_.now();
+  count_answers();
+  recorded_.notify();
+  co_return true;
+}
+
 // One request to a node at a time, so a slow node gets fewer of them.
 Task<> ProgressRecorder::send(Link link) {
   Node& node = nodes_[link->id()];
-  const auto is_behind = [&] {
-    return node.recorded < wanted_ || node.answered_at < answer_wanted_since_ ||
-           !node.is_caught_up || node.connection != link->reads.connections() ||
-           node.may_miss_successor || node.asked_at < ask_since_;
-  };
-  while (link->reads.responsive() && is_behind()) {
+  while (link->reads.responsive() &&
+         (needs_counter(link) || node.answered_at < answer_wanted_since_)) {
+    if (!needs_counter(link) && !node.has_failed && co_await ping(link)) continue;
     const CommitCounter counter = disk_.counter();
     const uint64_t connection = link->reads.connections();
     const Time began = node.sending_since.emplace(loop_.now());

@@ -77,6 +77,8 @@ class ProgressRecorder {
   bool is_outrun_by(CommitCounter known) const;
   const pb::CommitCounter& with_signature(CommitCounter counter);
   bool passes_check(Node& node, CommitCounter counter, const pb::Progress& progress);
+  bool needs_counter(const Link& link);
+  Task<bool> ping(Link link);
   Task<> send(Link link);
   Task<> send_to_registry();
   void send_to_all();

@@ -1,3 +1,5 @@
+#include <cstdlib>
+#define K(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : (d); return v; }())
 #include "host/mover/demoter.h"
 
 #include <cmath>
@@ -91,8 +93,8 @@ Task<> Demoter::demotion_loop() {
           is_hurried
               ? 1
               : std::max(ramp(behind, tuning::kBehindToHasten, tuning::kBehindToDemoteAll),
-                         ramp(bytes_per_second(), tuning::kRateToHasten, tuning::kRateToDemoteAll));
-      Choice choice = co_await choose(std::lerp(tuning::kColdPageShare, 1, haste));
+                         ramp(bytes_per_second(), tuning::kRateToHasten*K(RATE,1), tuning::kRateToDemoteAll*K(RATE,1)));
+      Choice choice = co_await choose(std::lerp(K(COLD,0.25), 1, haste));
       if (!choice.extents.empty()) {
         scope_.spawn(demote(std::move(choice)));
         continue;
@@ -122,7 +124,7 @@ Task<Demoter::Choice> Demoter::choose(double cold_share) {
   YieldBudget yield_budget(loop_);
   const std::vector<LocalLog::Extent>& closed = local_.closed();
   for (size_t i = 0; i < std::min(tuning::kDemoterCandidates, closed.size()); ++i) {
-    if (candidates.size() == tuning::kHastyDemoterCandidates && is_in_storm()) break;
+    if (candidates.size() == (size_t)K(HC,8) && is_in_storm()) break;
     const LocalLog::Extent& extent =
         closed[closed.size() <= tuning::kDemoterCandidates ? i : random_() % closed.size()];
     if (excluded_.contains(extent.id) || candidates.contains(extent.id)) continue;
@@ -144,11 +146,11 @@ Task<Demoter::Choice> Demoter::choose(double cold_share) {
     return candidate.bytes * (static_cast<double>(cold) + prior) /
            static_cast<double>(candidate.warmths.size() + 1);
   };
-  const float cold = warmth_at(tuning::kColdPageShare);
+  const float cold = warmth_at(K(COLD,0.25));
   std::multimap<double, const Candidate*, std::greater<>> coldest_first;
   for (const auto& [id, candidate] : candidates) {
     if (candidate.bytes > 0)
-      coldest_first.emplace(bytes_below(candidate, cold, tuning::kColdPageShare), &candidate);
+      coldest_first.emplace(bytes_below(candidate, cold, K(COLD,0.25)), &candidate);
   }
   Choice choice{.min_warmth_to_stay = warmth_at(cold_share)};
   for (const auto& [cold_bytes, candidate] : coldest_first) {

@@ -1,3 +1,5 @@
+#include <cstdlib>
+#define K(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : (d); return v; }())
 #include "host/pager/evictor.h"
 
 #include <ranges>
@@ -74,7 +76,7 @@ Task<> Evictor::evict(std::vector<PageNo> pages) {
     // A page that has come back once is likely to again, and LZ4 is several times quicker to
     // unpack.
     victims.push_back(
-        {page, frames_.origin(page), frames_.has_origin(page) ? Effort::quick : Effort::thorough});
+        {page, frames_.origin(page), K(LZ,1) > 0 && frames_.has_origin(page) ? Effort::quick : Effort::thorough});
   }
   // A guest could touch every victim in time, so sparing is bounded by the evictions that succeed.
   const uint32_t max_spared = frames_.vacant() > 0 ? std::max<int64_t>(spare_credit_, 0) : 0;

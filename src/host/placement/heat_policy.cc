@@ -1,3 +1,5 @@
+#include <cstdlib>
+#define K(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : (d); return v; }())
 #include "host/placement/heat_policy.h"
 
 #include <ranges>
@@ -36,7 +38,7 @@ class GuestPrefetcher final : public Prefetcher {
     if (used == 0 && wanted.size() == first && temporal_.was_ever_logged(page)) {
       used += regions_.on_miss(page, price, wanted);
       used += temporal_.on_miss(page, price, wanted);
-      if (used == 0 && wanted.size() == first) neighbours_.choose(page, price, wanted);
+      if (K(OLD,0) == 0 && used == 0 && wanted.size() == first) neighbours_.choose(page, price, wanted);
     }
     temporal_.log(page);
     for (const PageNo ahead : wanted | std::views::drop(first)) temporal_.log(ahead);

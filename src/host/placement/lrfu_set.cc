@@ -1,3 +1,5 @@
+#include <cstdlib>
+#define K(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : (d); return v; }())
 #include "host/placement/lrfu_set.h"
 
 #include <algorithm>

@@ -1,3 +1,5 @@
+#include <cstdlib>
+#define K(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : (d); return v; }())
 #include "host/store/dram_tier.h"
 
 #include "host/store/tuning.h"
@@ -37,7 +39,7 @@ void DramTier::note_swap_in(Tier from, Tier home, Duration took) {
 void DramTier::measure(MemoryShare& share, Duration elapsed) {
   const double average = seconds(std::exchange(saved_, {})) / seconds(elapsed) /
                          (static_cast<double>(used_bytes_) / kPageSize + 1);
-  share.gain += (average * tuning::kDramTierMarginalShare - share.gain) / 32;
+  share.gain += (average * K(DM,0.5) - share.gain) / 32;
   share.unmet = limit() / 64 - static_cast<int64_t>((capacity_bytes_ - used_bytes_) / kPageSize);
 }
 

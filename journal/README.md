@@ -133,6 +133,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [443 Keeping a pool copy after a write fault](443-keeping-a-pool-copy-after-a-write-fault.md) | Built, taken out, and put back once an overwrite no longer waited for the pool |
 | [444 Constants that did not lower stall](444-constants-that-did-not-lower-stall.md) | Less spare NVM, colder prefetches and readier loans gained nothing certain |
 | [456 Prefetching neighbours](456-prefetching-neighbours.md) | The neighbours of a lone miss come with it, if they have a chance of 0.35 |
+| [457 Sharper demotion, and the balancer](457-sharper-demotion-and-the-balancer.md) | Nothing changed: sharper demotion halves the pool's faults, but costs stall on full tiers |
 
 ## Disks, sockets and the loop
 
@@ -310,6 +311,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [434 Tests on the kernels that users run](434-stock-kernels.md) | The pager's tests run on Debian's 6.1 and 6.12 under emulation |
 | [438 An attack on eras and the lease](438-an-attack-on-eras-and-the-lease.md) | Six wrong answers or losses were found in their first versions |
 | [439 An outside check of the promises, after the fixes for 0.2.0](439-an-outside-check-of-the-promises.md) | The promises held under faults, but a read-back was answered from the cache |
+| [485 An outside check of the promises](485-an-outside-check-after-the-work-on-speed.md) | It found two wrong answers and a loss in new code, and all three are mended |
 
 ## Old terms
 

@@ -205,7 +205,12 @@ TEST(GuestPage, AnUnchangedPageIsWrittenAgainIfItsCopiesHaveGoneBadUnnoticed) {
         for (const uint64_t at : run.records_of(page, disk)) disk.flip_bit(at + 100);
       }
       run.guest(0).set_limits({.entitlement = 16}, false);
-      ASSERT_TRUE(run.world.run_until([&] { return !run.memory->is_present(page); }, 60s));
+      ASSERT_TRUE(run.world.run_until([&] { return run.memory->held_pages() <= 16; }, 60s));
+      // The page may be among those that the guest has kept.
+      for (PageNo other = 0; other < 4 * kPages && run.memory->is_present(page); ++other) {
+        if (other % kPages != page) run.world.run(run.memory->access(other % kPages, {}));
+      }
+      ASSERT_FALSE(run.memory->is_present(page));
       EXPECT_TRUE(run.touch_all(60s));
     }
   }

@@ -95,7 +95,7 @@ class Ring {
 
   void await(const Run& run, ThreadWait wait) {
     wait.readable = ring_.ring_fd;
-    wait.is_over = [&] { return !run.is_in_flight; };
+    wait.is_over = [&] { return !run.is_in_flight || ::io_uring_cq_ready(&ring_) > 0; };
     for (reap(); run.is_in_flight && std::chrono::steady_clock::now() < wait.until; reap())
       wait_for(wait);
   }

@@ -205,9 +205,13 @@ Task<Result<>> Admission::give_up_name(pb::VmSpec spec) {
 // Before a removal counts as done. The registry can then expose an older disk by itself, even if
 // the pool nodes that have recorded the removal lose their disks too.
 Task<Result<>> Admission::record_in_registry() {
+  const Time end = loop_.now() + tuning::kRemovalRecordTimeout;
   for (Retry retry(loop_, tuning::kRemovalRegistryRetry);; co_await retry.wait()) {
     if (co_await progress_.record_in_registry()) co_return {};
-    if (retry.is_exhausted()) co_return fail(Code::unreachable, "etcd does not answer");
+    if (!retry.is_exhausted()) continue;
+    // In a new era etcd answers, but records nothing until the roll call has ended.
+    if (loop_.now() >= end || !co_await registry_.era())
+      co_return fail(Code::unreachable, "etcd does not answer");
   }
 }
 

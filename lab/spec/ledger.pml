@@ -35,7 +35,8 @@
 #define RESTARTS 0
 #endif
 #ifndef ERA
-#define ERA 0  /* 1: etcd is restored. 2: it has a cold start on old disks. */
+#define ERA 0  /* 1: etcd is restored. 2: it has a cold start on old disks.
+                * 3: it is external, and nobody announces its restore. */
 #endif
 
 /* How often each of these may happen. */
@@ -94,6 +95,8 @@
 #define ORDER_AFTER_THREE_LOSSES 30
 #define BLIND_RECOVERY_NAMES_NO_CHANGE 31
 #define FENCE_ON_TWO 32
+#define RECOVERY_HEARS_ALL 33
+#define ORDER_FOR_AN_UNSURE_PAIR 34
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -141,7 +144,7 @@ typedef Disk {
 #define CLEAR_DISK(a) CLEAR_HEAD(a.head); a.version = 0; a.in_pool = 0; a.is_recovered = 0; a.dropped = 0
 
 /* etcd */
-bit era;
+bit era, has_gone_back;
 byte root_epoch = 1; Set root_set; Head root_head; byte root_dropped; bit root_era;
 
 /* The pool */
@@ -283,7 +286,8 @@ inline forget_late_swap() {
 
 inline write_root() {
   only_etcd_knew = only_etcd_knew ||
-    (ERA == 2 && !(IS_MAJORITY(me.has_head) && SIZE(me.has_catalog) >= 2));
+    (ERA == 2 && !(IS_MAJORITY(me.has_head) && SIZE(me.has_catalog) >= 2)) ||
+    (ERA == 3 && SIZE(me.has_catalog) < 2);
   if
   :: me.proposed.nodes != 0 -> COPY_SET(me.set, me.proposed); CLEAR_SET(me.proposed)
   :: else
@@ -376,6 +380,7 @@ inline fence_and_read(n) {
   (VOUCHING + QUORUM(me.set) > SIZE(me.set.nodes) || HAS_HEARD(me.set.nodes)))
 #define LOST_WITNESSES SIZE(me.set.nodes & (left | (me.heard & (me.set.disks ^ me.disks))))
 #define HAS_LOST_A_MAJORITY (LOST_WITNESSES >= QUORUM(me.set))
+#define UNSURE (SIZE(me.set.nodes & (me.heard | left)) - VOUCHING + (me.set.nodes != ALL))
 #define IS_BEHIND (disk.head.number < me.top.number)
 #define HAS_LATER_WRITES (IS_BEHIND && disk.head.change > me.top.change)
 #define IS_RECOVERABLE (me.is_listed && (me.catalog > me.root_catalog || !(me.dropped & ONE(slot))))
@@ -392,6 +397,7 @@ inline judge() {
     (disk.head.change < me.top.change || (disk.is_recovered && HAS(RETURNING_RECOVERED_DISK_IS_OLD)));
   if
   :: (ERA == 1 && IS_NEW_ERA && HAS(ORDER_AFTER_A_RESTORE)) ||
+     (ERA == 3 && is_old && UNSURE >= 2 && HAS(ORDER_FOR_AN_UNSURE_PAIR)) ||
      (!is_old && HAS_LOST_A_MAJORITY && HAS(ORDER_AFTER_A_LOST_MAJORITY)) ||
      (LOST_WITNESSES + IS_NEW_ERA >= 3 && HAS(ORDER_AFTER_THREE_LOSSES)) ||
      (HAS_LATER_WRITES && !me.top.is_open_ended && HAS(ORDER_FOR_OTHER_LAST_WRITES)) ||
@@ -504,6 +510,7 @@ end:
   STEP(MAY_START && starts == 0 && d == 0 && copy.head.number != 0 && !HAS(COMMIT_BEFORE_RECORD),
        COPY_DISK(disk, copy); take_epoch())
   STEP(me.phase == reading && HAS_HEARD_ENOUGH && me.era == era &&
+       OBEYS(RECOVERY_HEARS_ALL, ERA != 3 || !IS_BEHIND || HAS_HEARD(ALL)) &&
        OBEYS(FENCE_ON_TWO, NODES == 0 || SIZE(me.heard) >= 2), judge())
   STEP(me.phase == publishing && OWNS_ROOT && OBEYS(CATALOG_BEFORE_SERVING, NODES == 0 || SIZE(me.has_catalog) >= 2),
        write_root(); me.phase = serving)
@@ -556,9 +563,10 @@ end:
   STEP(late_epoch != 0,
        root_epoch = late_epoch; root_era = late_era; COPY_SET(root_set, late_set); COPY_HEAD(root_head, late_head);
        root_dropped = late_dropped; forget_late_swap())
-  /* Nothing shows that a cold start has gone back, so it must not take the only record of a write. */
-  STEP(ERA && !era && !only_etcd_knew,
-       era = 1; root_epoch = 1; CLEAR_SET(root_set); root_set.nodes = FIRST_SET; FIRST_HEAD(root_head);
+  /* Where nothing shows that etcd has gone back, it must not take the only record of a write. */
+  STEP(ERA && !has_gone_back && !only_etcd_knew,
+       has_gone_back = 1; era = ERA != 3;
+       root_epoch = 1; CLEAR_SET(root_set); root_set.nodes = FIRST_SET; FIRST_HEAD(root_head);
        root_dropped = 0; forget_late_swap())
   od
 }

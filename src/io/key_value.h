@@ -43,6 +43,7 @@ class KeyValue {
   virtual OperatorKey& operator_key() = 0;
 
   UnusableEvidence unusable_records;  // Whoever reads a record notes it here.
+  bool is_external = false;           // No supervisor then begins an era when etcd goes back.
 };
 
 }  // namespace tierswap

@@ -74,6 +74,7 @@ uint64_t Ledger::update_head() {
     *head_.mutable_catalog_floor() = encode(floor());
     *head_.mutable_witness_set() = set;
     *head_.mutable_catalog() = encode(catalog);
+    *head_.mutable_recovered_from() = index_.start_state().recovered_from();
     head_.set_boot(std::to_underlying(owner_.machine.boot));
     sealed_head_ = seal_head(owner_, head_);
   }
@@ -89,7 +90,9 @@ void Ledger::want(uint64_t LedgerMarks::* mark, uint64_t number) {
 // A restart serves before it has heard everybody, so it looks at each head before it replaces that.
 bool Ledger::admits(PoolNodeId node, const pb::LedgerCopy& copy) {
   const Result<pb::LedgerHead> head = open_copy(machine_.signer, owner_, node, copy);
-  const bool is_disk_old = head && is_from_lost_future(*head);
+  const auto is_lost = std::bind_front(&Ledger::is_from_lost_future, this);
+  const bool is_disk_old =
+      head && (is_lost(*head) || std::ranges::any_of(open_root_heads(owner_, copy), is_lost));
   if (is_disk_old) on_superseded_(true);
   return head && !is_disk_old;
 }

@@ -24,6 +24,10 @@ bool has_tag(const LedgerOwner& owner, ByteView kind, ByteView bytes, ByteView t
          CRYPTO_memcmp(tag.data(), expected.data(), tag.size()) == 0;
 }
 
+bool open_head(const LedgerOwner& owner, const pb::SealedHead& sealed, pb::LedgerHead& head) {
+  return has_tag(owner, kHead, sealed.head(), sealed.tag()) && head.ParseFromString(sealed.head());
+}
+
 pb::LedgerRoot legacy_root(const pb::DiskRecord& record) {
   pb::LedgerRoot root;
   root.set_epoch(std::to_underlying(make_epoch(record.issued(), 0)));
@@ -83,6 +87,7 @@ Task<Result<StoredRoot>> swap_root(Machine machine, const LedgerOwner& owner, St
   *record.mutable_roll_call() = std::move(roll_call);
   record.set_ledger_root(root.SerializeAsString());
   record.set_ledger_tag(tag_of(owner, kRoot, record.ledger_root()));
+  if (root.head().has_number()) *record.mutable_ledger_head() = seal_head(owner, root.head());
 
   Registry registry(machine.etcd);
   const Result<> swapped = co_await registry.swap_disk(host_name(owner.id), stored.record, record);
@@ -118,8 +123,7 @@ Result<pb::LedgerHead> open_copy(Signer& signer, const LedgerOwner& owner, PoolN
       is_absent_or_signed(copy.manifest()) && is_absent_or_signed(copy.legacy_floor()) &&
       (copy.fence().epoch() == 0 || proves_epoch(signer, owner.id, copy.fence()));
   if (const pb::SealedHead& sealed = copy.head(); !sealed.head().empty()) {
-    is_genuine &=
-        has_tag(owner, kHead, sealed.head(), sealed.tag()) && head.ParseFromString(sealed.head());
+    is_genuine &= open_head(owner, sealed, head);
   } else {
     *head.mutable_catalog_floor() = copy.legacy_floor().number();
     for (const pb::CommitCounter& counter : copy.legacy_counters()) {
@@ -133,6 +137,14 @@ Result<pb::LedgerHead> open_copy(Signer& signer, const LedgerOwner& owner, PoolN
                   node_name(node) + " shows a record whose signature this build cannot verify");
   }
   return signer.unusable_answers.note(node_name(node), std::move(opened));
+}
+
+std::vector<pb::LedgerHead> open_root_heads(const LedgerOwner& owner, const pb::LedgerCopy& copy) {
+  std::vector<pb::LedgerHead> heads;
+  for (const pb::SealedHead& sealed : copy.root_heads()) {
+    if (pb::LedgerHead head; open_head(owner, sealed, head)) heads.push_back(std::move(head));
+  }
+  return heads;
 }
 
 }  // namespace tierswap

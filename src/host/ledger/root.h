@@ -37,6 +37,8 @@ pb::SealedHead seal_head(const LedgerOwner& owner, const pb::LedgerHead& head);
 // of that answer, and the node then counts as silent.
 Result<pb::LedgerHead> open_copy(Signer& signer, const LedgerOwner& owner, PoolNodeId node,
                                  const pb::LedgerCopy& copy);
+// The heads that the node has seen in etcd. It cannot check them, so forged ones are just left out.
+std::vector<pb::LedgerHead> open_root_heads(const LedgerOwner& owner, const pb::LedgerCopy& copy);
 
 // Such a head names no witnesses. Its evidence may be on any majority of the pool.
 inline bool is_legacy(const pb::LedgerHead& head) {

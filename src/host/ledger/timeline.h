@@ -12,6 +12,13 @@
 
 namespace tierswap {
 
+// Whether another copy of this disk has been started in the same incarnation. Its counters cannot
+// be told from this one's. An incarnation that was issued twice counts its boots from another
+// point.
+inline bool is_later_boot(Epoch other, Epoch own) {
+  return std::to_underlying(other) - std::to_underlying(own) <= tuning::kMaxBootsOfAnotherCopy;
+}
+
 // For a restart of the run with the state `earlier`.
 inline void extend_timeline(const pb::HostChange::StartState& earlier, CommitCounter disk,
                             pb::HostChange::StartState& next) {
@@ -20,18 +27,39 @@ inline void extend_timeline(const pb::HostChange::StartState& earlier, CommitCou
   *next.add_runs() = encode(Serial{make_epoch(disk.incarnation, earlier.boot()), disk.commits});
 }
 
+// The run and the commit of the head's last change. A recovery passes that on in its own heads,
+// since they replace this one.
+inline Serial origin_of(const pb::LedgerHead& head) {
+  const CommitCounter change = decode(head.counter()).last_change();
+  if (change.incarnation != head.counter().incarnation()) return decode(head.recovered_from());
+  return {Epoch{head.number().epoch()}, change.commits};
+}
+
 // The epoch of the last run that the disk shares with the head, if that has a change which the disk
-// lacks although it is of the disk's own incarnation.
+// lacks although it is of the disk's own incarnation. Zero if that run is unknown.
 inline std::optional<Epoch> fork_from(const pb::LedgerHead& head,
                                       const pb::HostChange::StartState& state, CommitCounter disk) {
-  const CommitCounter change = decode(head.counter()).last_change();
-  if (change.incarnation != disk.incarnation) return {};
+  const auto last_run_up_to = [&](Epoch epoch) {
+    Serial run{make_epoch(disk.incarnation, state.boot()), disk.commits};
+    for (const pb::Serial& earlier : std::views::reverse(state.runs())) {
+      if (run.epoch > epoch) run = decode(earlier);
+    }
+    return run;
+  };
+  const Serial origin = decode(head.recovered_from());
+  if (const Serial run = last_run_up_to(origin.epoch);
+      incarnation_of(origin.epoch) == disk.incarnation && origin.count > run.count)
+    return run.epoch;
+
+  const CommitCounter counter = decode(head.counter());
+  if (counter.last_change().incarnation != disk.incarnation) return {};
   const Epoch epoch{head.number().epoch()};
-  Serial run{make_epoch(disk.incarnation, state.boot()), disk.commits};
-  for (const pb::Serial& earlier : std::views::reverse(state.runs())) {
-    if (run.epoch > epoch) run = decode(earlier);
-  }
-  return change.commits > run.count ? std::optional(run.epoch) : std::nullopt;
+  const Serial run = last_run_up_to(epoch);
+  if (counter.last_change().commits > run.count) return run.epoch;
+  // A run that had followed this one would have got further.
+  if (run.epoch < epoch && is_later_boot(epoch, run.epoch) && counter.commits <= run.count)
+    return Epoch{};
+  return {};
 }
 
 }  // namespace tierswap

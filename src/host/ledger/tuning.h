@@ -42,6 +42,9 @@ constexpr Duration kManifestUnreachableTimeout = 3s;
 
 // A disk remembers the ends of so many runs of its incarnation.
 constexpr int kRememberedRuns = 16;
+// No daemon is restarted this often in one incarnation. Two random first boots are this close once
+// in 2,000 times, and a host then gives up a disk that it could have kept.
+constexpr uint64_t kMaxBootsOfAnotherCopy = 1'000'000;
 
 // How soon after its first change a recovered host begins to delete segments again.
 constexpr Duration kFirstChangePollInterval = 200ms;

@@ -93,16 +93,32 @@ const char* reason_for(Doubt doubt) {
     case Doubt::restore:
       return "an operator: it has lost its disk, and since etcd was restored, nothing shows that "
              "the pool still has its newest lists of pages and VMs";
+    case Doubt::unannounced_restore:
+      return "an operator: it has lost its disk, and only its external etcd shows that the pool "
+             "still has its newest list of pages. Unless etcd was restored or emptied, "
+             "trust-catalog is safe";
     case Doubt::upgrade:
       return "an operator: it lost its disk before it was upgraded, and nothing shows that the "
-             "pool "
-             "still has its newest list of pages";
+             "pool still has its newest list of pages";
     case Doubt::mixed:
       return "an operator: it has served from an old copy of its disk, so its newest list of pool "
              "pages may name stale ones";
     default:
       return "an operator: it has lost its disk, and its newest list of pool pages may have been "
              "lost with the disks of pool nodes";
+  }
+}
+
+const char* risk_of_trust(Doubt doubt) {
+  switch (doubt) {
+    case Doubt::restore:
+      return " So will a swap disk that overwrote or freed a page just as this host lost the pool, "
+             "since only etcd recorded that. Guests with paged RAM check their pages themselves, "
+             "unless release 0.1.0 started them.";
+    case Doubt::unannounced_restore:
+      return " That cannot be, unless etcd was restored or emptied.";
+    default:
+      return "";
   }
 }
 
@@ -189,7 +205,9 @@ Task<Result<StartPlan>> Start::run() {
 }
 
 Result<Evidence> Start::gather() {
-  Evidence evidence{.machine = owner_.machine, .has_pool = owner_.has_pool};
+  Evidence evidence{.machine = owner_.machine,
+                    .has_pool = owner_.has_pool,
+                    .has_external_etcd = machine_.etcd.is_external};
   survey_.add_to(evidence);
   const std::optional<CommitCounter> marker = machine_.rollback_marker.read();
 
@@ -312,7 +330,7 @@ Task<bool> Start::inherit(const Evidence& evidence, StartPlan& plan) {
 }
 
 // What a recovery does not adopt is deleted afterwards, so either way needs an order. The status
-// names first the one that is more likely to be right.
+// names trust-catalog first only where a forgotten drop cannot give a guest a stale page.
 bool Start::settle_doubt(const Evidence& evidence, StartPlan& plan) {
   Inheritance& heir = plan.inheritance;
   const Doubt doubt = plan.verdict.doubt;
@@ -338,13 +356,16 @@ bool Start::settle_doubt(const Evidence& evidence, StartPlan& plan) {
       std::pair(pb::TRUST_CATALOG,
                 fmt::format("The {} of pool pages in the newest list that survives come back, and "
                             "any others are deleted. If a newer list was lost, guests will read "
-                            "stale pages without any error.{}",
-                            size, forgotten)),
+                            "stale pages without any error.{}{}",
+                            size, risk_of_trust(doubt), forgotten)),
       std::pair(pb::DISCARD_PAGES,
                 fmt::format("All of its pages in the pool are deleted ({} by the newest list that "
                             "survives), and read as errors until they are written again.{}",
                             size, forgotten))};
-  if (doubt == Doubt::lost || doubt == Doubt::mixed) std::swap(orders[0], orders[1]);
+  const bool has_swap_disk = std::ranges::any_of(
+      heir.vms, [](const pb::VmSpec& vm) { return !vm.is_memory() && !vm.is_removed(); });
+  if (doubt == Doubt::lost || doubt == Doubt::mixed || (doubt != Doubt::upgrade && has_swap_disk))
+    std::swap(orders[0], orders[1]);
   offered_ = Obstacle::none;
   wait_.set(reason_for(doubt), orders[0].first, orders[0].second, orders[1].first,
             orders[1].second);

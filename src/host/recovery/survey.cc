@@ -124,6 +124,7 @@ Task<> Survey::ask(PoolNodeId id, Node& node) {
     if (!head) continue;
     node.answer = {.witness = copy.witness(),
                    .head = std::move(*head),
+                   .root_heads = open_root_heads(owner_, copy),
                    .catalog = number_of(copy.catalog()),
                    .fence = Epoch{copy.fence().epoch()},
                    .has_segments = copy.has_segments(),

@@ -20,6 +20,7 @@ struct Findings {
   Epoch last_own_epoch{};     // Of the heads on the disk's side of that.
   Serial catalog;
   Serial floor;
+  Serial forgotten_catalog;  // Of a root that etcd has lost, together with its drops.
   uint32_t last_incarnation = 0;
   bool has_segments = false;
   bool is_known_to_pool = false;
@@ -30,6 +31,7 @@ struct Findings {
   size_t witnesses = 0;
   size_t vouching = 0;
   size_t lost = 0;
+  size_t left = 0;  // These are among the lost.
 
   size_t majority() const { return witnesses / 2 + 1; }
 };
@@ -64,6 +66,7 @@ void count_witnesses(Findings& found, const Evidence& evidence, const pb::Witnes
       found.lost += answer->witness.disk() != named.disk();
     } else if (evidence.left.contains(node)) {
       ++found.lost;
+      ++found.left;
     } else {
       found.silent_witnesses.push_back(node);
     }
@@ -83,6 +86,12 @@ Findings sum_up(const Evidence& evidence) {
     }
     add_head(found, evidence.disk, answer->head);
     last_set = std::max(last_set, decode(answer->head.witness_set()));
+    for (const pb::LedgerHead& head : answer->root_heads) {
+      add_head(found, evidence.disk, head);
+      last_set = std::max(last_set, decode(head.witness_set()));
+      if (decode(head.number()) > decode(root.head().number()))
+        found.forgotten_catalog = std::max(found.forgotten_catalog, decode(head.catalog()));
+    }
     found.catalog = std::max(found.catalog, answer->catalog);
     found.last_incarnation = std::max(found.last_incarnation, incarnation_of(answer->fence));
     found.has_segments |= answer->has_segments;
@@ -155,10 +164,18 @@ bool may_hold_lease(const HostMachine& own, const pb::LedgerHead& head) {
   return differs(head.counter().machine(), own.id) || differs(head.boot(), own.boot);
 }
 
+// If the root is not believed, the newest catalog may have been on any two nodes. A set that the
+// host has kept for long shows in its witnesses' heads, so the nodes outside it count as one.
+bool may_have_lost_a_pair(const Evidence& evidence, const Findings& found) {
+  const size_t others = evidence.members.size() - (found.witnesses - found.left);
+  return found.witnesses - found.vouching + (found.is_root_current ? others > 0 : others) >= 2;
+}
+
 Verdict::Doubt doubt_about_catalog(const Findings& found, bool is_restored) {
   using enum Verdict::Doubt;
   if (found.catalog < found.floor) return lost;
-  if (is_restored) return restore;  // Its set may be so old that its losses mean nothing.
+  // Its set may be so old that its losses mean nothing.
+  if (is_restored || found.catalog < found.forgotten_catalog) return restore;
   if (found.lost + !found.is_root_current >= tuning::kWitnessesPerDrop) return lost;
   return is_legacy(found.top) ? upgrade : none;
 }
@@ -170,7 +187,8 @@ Verdict judge(const Evidence& evidence) {
   const Findings found = sum_up(evidence);
   Verdict verdict{.last_incarnation = std::max({found.last_incarnation, disk.counter.incarnation,
                                                 disk.marker.value_or(disk.counter).incarnation}),
-                  .catalog_floor = found.floor};
+                  .catalog_floor = found.floor,
+                  .recovered_from = origin_of(found.top)};
   const auto is_blocked_by = [&](Obstacle obstacle, bool holds) {
     if (holds && !evidence.overruled.contains(obstacle)) verdict.obstacle = obstacle;
     return verdict.obstacle != Obstacle::none;
@@ -224,8 +242,10 @@ Verdict judge(const Evidence& evidence) {
 
   const pb::LedgerRoot& root =
       evidence.etcd ? evidence.etcd->root : pb::LedgerRoot::default_instance();
-  verdict.outlasts_lease =
-      may_hold_lease(evidence.machine, found.top) || may_hold_lease(evidence.machine, root.head());
+  // A start on another machine leaves its traces only in etcd and on two nodes.
+  verdict.outlasts_lease = (is_restored && !is_new_host && may_have_lost_a_pair(evidence, found)) ||
+                           may_hold_lease(evidence.machine, found.top) ||
+                           may_hold_lease(evidence.machine, root.head());
   if (is_blocked_by(Obstacle::other_machine, !evidence.machine.takes_over &&
                                                  ran_elsewhere(evidence.machine, root, found.top)))
     return verdict;
@@ -239,11 +259,15 @@ Verdict judge(const Evidence& evidence) {
   if (verdict.action != Action::reboot && has_pool) {
     verdict.doubt =
         verdict.is_mixed ? Verdict::Doubt::mixed : doubt_about_catalog(found, is_restored);
-    if (verdict.doubt != Verdict::Doubt::none && !found.silent_members.empty() && !is_trusted) {
+    const bool distrusts_root = is_old && evidence.has_external_etcd;
+    const bool has_doubt = verdict.doubt != Verdict::Doubt::none;
+    if ((has_doubt || distrusts_root) && !found.silent_members.empty() && !is_trusted) {
       verdict.obstacle = Obstacle::pool;
       verdict.awaited = found.silent_members;
       return verdict;
     }
+    if (!has_doubt && distrusts_root && may_have_lost_a_pair(evidence, found))
+      verdict.doubt = Verdict::Doubt::unannounced_restore;
   }
   if (is_old) {
     if (is_restored && !has_pool) verdict.doubt = Verdict::Doubt::restore;

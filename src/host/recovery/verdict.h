@@ -1,5 +1,5 @@
-// Decides how a host starts: rules 7 to 9 and 12 of lab/spec/ledger.md. This is a pure function of
-// the evidence, which the start calls again whenever it has learnt more.
+// Decides how a host starts: rules 7 to 9 and 12 to 14 of lab/spec/ledger.md. This is a pure
+// function of the evidence, which the start calls again whenever it has learnt more.
 #pragma once
 
 #include <map>
@@ -38,6 +38,7 @@ struct Evidence {
   struct Answer {
     pb::Witness witness;
     pb::LedgerHead head;
+    std::vector<pb::LedgerHead> root_heads;  // That the node has seen in etcd.
     Serial catalog;
     Epoch fence{};
     bool has_segments = false;
@@ -46,6 +47,7 @@ struct Evidence {
 
   HostMachine machine;
   bool has_pool = true;
+  bool has_external_etcd = false;
   Disk disk;
   std::optional<StoredRoot> etcd;
   // Each node that anybody names as a member, unless it is known to have left.
@@ -63,7 +65,7 @@ struct Verdict {
     recover,   // The disk is old or empty.
   };
   // Why the highest catalog may not be the newest.
-  enum class Doubt : uint8_t { none, restore, lost, mixed, upgrade };
+  enum class Doubt : uint8_t { none, restore, unannounced_restore, lost, mixed, upgrade };
 
   Obstacle obstacle = Obstacle::none;
   std::vector<PoolNodeId> awaited;  // With Obstacle::pool, as far as they are known.
@@ -77,6 +79,7 @@ struct Verdict {
   CommitCounter last_change;
   bool is_open_ended = false;
   Serial catalog_floor;
+  Serial recovered_from;
 };
 
 Verdict judge(const Evidence& evidence);

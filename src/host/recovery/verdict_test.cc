@@ -22,6 +22,7 @@ struct Scene : Evidence {
   Scene() {
     machine = {.id = MachineId{1}, .boot = BootId{1}};
     disk = {.counter = {2, 100}, .has_vms = true};
+    disk.state.set_boot(1);
     pb::LedgerRoot& root = etcd.emplace().root;
     root.set_epoch(std::to_underlying(make_epoch(2, 1)));
     root.set_machine(1);
@@ -240,6 +241,33 @@ TEST(Verdict, ARootThatMayBeOldMakesAStartHearEveryNode) {
       {"old only by a backup", Scene().without_pool().disk_at({2, 80}).restored(), recover,
        Obstacle::old_by_a_backup, Doubt::restore},
   });
+}
+
+TEST(Verdict, ARecoveryDoesNotTakeTheWordOfAnExternalEtcd) {
+  const auto external = [] { return Scene().with([](Scene& it) { it.has_external_etcd = true; }); };
+  const auto lost = [&] { return external().disk_at({}); };
+  check({
+      {"all vouch", lost(), recover},
+      {"any node is silent", lost().silent({4}), recover, Obstacle::pool},
+      {"one has rebooted", lost().gone({4}).rebooted({0}), recover},
+      {"two have", lost().gone({4}).rebooted({0, 1}), recover, {}, Doubt::unannounced_restore},
+      {"one, and one is no witness", lost().emptied({0}), recover, {}, Doubt::unannounced_restore},
+      {"a current disk", external().rebooted({0, 1, 2, 3}).silent({4}), reboot},
+  });
+}
+
+TEST(Verdict, WhatANodeHasSeenInEtcdCountsThoughEtcdHasForgottenIt) {
+  const auto saw = [](uint64_t catalog) {
+    return Scene().on({4}, [&](auto& it) {
+      it.root_heads.emplace_back(Scene::head({2, 101})).mutable_catalog()->set_count(catalog);
+    });
+  };
+  check({{"a write", saw(1), recover}, {"a drop", saw(2), recover, {}, Doubt::restore}});
+}
+
+TEST(Verdict, AStartWaitsForTheLeaseOfAMachineThatEverybodyMayHaveForgotten) {
+  EXPECT_FALSE(judge(Scene().disk_at({}).restored()).outlasts_lease);
+  EXPECT_TRUE(judge(Scene().disk_at({}).restored().emptied({0, 1})).outlasts_lease);
 }
 
 TEST(Verdict, AnotherMachineNeedsAnOrderAndAnyOtherBootWaitsForTheLease) {

@@ -36,13 +36,6 @@ Journal::Options journal_options(const ShardOptions& options, uint64_t nvm_bytes
           .is_witnessed = true};
 }
 
-// Whether another copy of this disk has been started in the same incarnation. Its counters cannot
-// be told from this one's. An incarnation that was issued twice counts its boots from another
-// point.
-bool is_later_boot(Epoch other, Epoch own) {
-  return std::to_underlying(other) - std::to_underlying(own) <= tuning::kMaxBootsOfAnotherCopy;
-}
-
 }  // namespace
 
 // In order of construction. The optional parts need the pool or start background work, so each is
@@ -119,6 +112,8 @@ Task<> Shard::Parts::begin_epoch(const StartPlan& plan) {
   start_state.set_boot(static_cast<uint32_t>(plan.epoch));
   start_state.set_is_stand_in(recovers || index_writer.is_stand_in());
   start_state.set_is_open_ended(verdict.is_open_ended);
+  *start_state.mutable_recovered_from() =
+      recovers ? encode(verdict.recovered_from) : earlier.recovered_from();
   start_state.set_may_have_moved(earlier.may_have_moved() || verdict.outlasts_lease);
   pb::HostChange change;
   if (verdict.action == Action::resume) {

@@ -81,8 +81,4 @@ constexpr uint32_t kFreeSlicesPerTurn = 32;
 constexpr uint64_t kPageMapStretches = 64;
 constexpr uint64_t kPageMapSamplesPerStretch = 128;
 
-// No daemon is restarted this often in one incarnation. Two random first boots are this close once
-// in 2,000 times, and a host then gives up a disk that it could have kept.
-constexpr uint64_t kMaxBootsOfAnotherCopy = 1'000'000;
-
 }  // namespace tierswap::tuning

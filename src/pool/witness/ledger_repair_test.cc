@@ -88,6 +88,20 @@ TEST(CatchingUp, OneLossAfterAnotherLosesNoCatalog) {
   EXPECT_THAT(host.holders(), ElementsAre(0, 1));
 }
 
+TEST(CatchingUp, AFullNodeThatHasRebootedAnswersItsHostAndHoldsUpNoPeer) {
+  HostThatIsDown host(4);
+  uint64_t segments = 0;
+  for (const uint64_t bytes : {256 * kKiB, 4 * kKiB}) {
+    while (host.owner.put(0, 1, ++segments, bytes)) continue;
+    while (host.owner.put(2, 3, ++segments, bytes)) continue;
+  }
+  host.pool.nodes[2].computer.lose_power();
+  host.pool.start(2);
+  EXPECT_TRUE(host.catches_up_on_an_empty_disk(0));
+  EXPECT_THAT(host.holders(), testing::Contains(0));
+  EXPECT_NE(host.owner.read_ledger(2).witness().boot(), 0);
+}
+
 TEST(CatchingUp, EndsWithoutADeadNodeAndWorksMeanwhile) {
   HostThatIsDown host(3);
   host.pool.kill(2);

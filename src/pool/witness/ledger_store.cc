@@ -46,6 +46,7 @@ Task<pb::Reply> LedgerStore::read(OwnerId owner, pb::ReadLedger request) {
   for (const auto& [id, member] : state_.members()) {
     if (member.state() != pb::PoolMember::LEFT) *copy.add_members() = member;
   }
+  roots_.add_to(copy, owner);
   add_what_0_1_0_left(owner, copy);
   co_return reply;
 }

@@ -8,19 +8,22 @@
 
 #include "pool/owners/catalogs.h"
 #include "pool/witness/record_log.h"
+#include "pool/witness/root_watch.h"
 
 namespace tierswap {
 
 class LedgerStore {
  public:
-  LedgerStore(Journal& journal, const PoolState& state, const SegmentStore& segments,
-              const Fences& fences, Catalogs& catalogs, RecordLog& log)
+  LedgerStore(Machine machine, Journal& journal, const PoolState& state,
+              const SegmentStore& segments, const Fences& fences, Catalogs& catalogs,
+              RecordLog& log)
       : journal_(journal),
         state_(state),
         segments_(segments),
         fences_(fences),
         catalogs_(catalogs),
-        log_(log) {}
+        log_(log),
+        roots_(machine) {}
 
   void fold_log();  // Into the next commit.
   // Folds this host's records alone, and sends its next one through the loop and its checks.
@@ -45,6 +48,7 @@ class LedgerStore {
   const Fences& fences_;
   Catalogs& catalogs_;
   RecordLog& log_;
+  RootWatch roots_;
   Scope scope_;
 };
 

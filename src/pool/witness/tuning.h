@@ -11,6 +11,11 @@ constexpr Duration kPoolCounterInterval = 750ms;
 // A rebooted node asks etcd again this soon, because hosts may be waiting for it.
 constexpr RetryPolicy kBootRetry{.delay = 100ms};
 
+// How often a node reads the hosts' roots, and of how many runs of each host it keeps the last
+// head.
+constexpr Duration kRootWatchInterval = 1s;
+constexpr size_t kWatchedRuns = 8;
+
 // The record log takes this share of the disk, up to a size that holds 0.4 s of the records of 200
 // hosts. While it is full, records go through the journal.
 constexpr uint64_t kDiskBytesPerRecordLogByte = 256;

@@ -75,6 +75,7 @@ Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& conf
   if (config.has_external_etcd())
     real.restore_watch_->spawn(watch_for_restores(loop, **etcd, config.cluster));
   real.etcd_ = std::move(*etcd);
+  real.etcd_->is_external = config.has_external_etcd();
   real.signer_ = std::move(*signer);
   return real;
 }

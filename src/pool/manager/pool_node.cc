@@ -37,7 +37,7 @@ struct Manager {
         fences(journal, state),
         grants(journal, state, store),
         catalogs(loop, machine.signer, journal, state, fences, grants),
-        ledgers(journal, state, store, fences, catalogs, record_log),
+        ledgers(machine, journal, state, store, fences, catalogs, record_log),
         retired_hosts(journal, state, store, fences, grants, catalogs),
         peers(machine, options.id, options.repair_after, [this] { return grants.room(); }),
         membership(machine, journal, state, options.id, options.advertise),

@@ -24,7 +24,8 @@ struct Etcd {
   Keys keys{};
   std::vector<Keys> backups{Keys()};  // Each of a state that led to the present one.
   std::vector<Keys> abandoned{};
-  Duration latency = 1ms;  // One way; a call takes up to twice this.
+  Duration latency = 1ms;    // One way; a call takes up to twice this.
+  bool is_external = false;  // Nodes read this when they start.
   bool down = false;
   double flakiness = 0;  // The share of calls whose outcome stays unknown.
 

@@ -50,6 +50,7 @@ Task<Result<>> Host::run_daemon() {
       violation("stale data: {} serves while its former machine takes new clients", name());
   }
   is_moving_ = disk_went_back = may_lack_last_moves_ = false;
+  changed_by_duplicates.clear();
   if (std::exchange(may_have_old_vms_, false))
     std::erase_if(tenants, [this](const auto& it) { return !daemon_->vms.contains(it.first); });
   for (const auto& [name, tenant] : tenants) {
@@ -82,7 +83,9 @@ void Host::on_open(Daemon& daemon, const VmBackends& vm) {
   const SwapSpace& space = vm.space();
   const std::string& name = space.spec().name();
   const VmId id{space.spec().id()};
-  if (may_have_old_vms_ && removed_.erase(id) > 0) {
+  // A removal whose answer was lost shows only in the name's next use.
+  const bool is_replaced = tenants.contains(name) && tenants.at(name).model.id() != id;
+  if (may_have_old_vms_ && (removed_.erase(id) > 0 || is_replaced)) {
     rare_path<"sim: a removed VM is back, as an order has warned">();
     tenants.erase(name);
   }
@@ -284,17 +287,24 @@ void Host::forget_duplicates() { duplicates_.clear(); }
 Task<> Host::write_as_duplicate(Loop& loop, SwapSpace& space) {
   Random& random = world_.random();
   const uint32_t pages = space.spec().size_bytes() / kPageSize;
+  const auto changing = [&](PageRange range) {
+    if (!serving()) changed_by_duplicates.emplace(VmId{space.spec().id()}, range);
+    return range;
+  };
   for (int i = 0; i < 20; ++i) {
     co_await loop.sleep(random.spread(10us, 10ms));
     const PageNo page = random.below(pages);
     if (random.chance(0.2)) {
-      std::ignore = co_await space.free({page, std::min(64U, pages - page)}, loop.now() + 100ms);
+      std::ignore =
+          co_await space.free(changing({page, std::min(64U, pages - page)}), loop.now() + 100ms);
     } else {
+      changing({page, 1});
       std::ignore = co_await space.swap_out(page, pack(contents_of(draw_content(random, 1))),
                                             loop.now() + 100ms);
     }
   }
-  std::ignore = co_await space.free({0, pages}, loop.now() + 3s);  // This empties its segments.
+  std::ignore =
+      co_await space.free(changing({0, pages}), loop.now() + 3s);  // This empties its segments.
 }
 
 }  // namespace tierswap::sim

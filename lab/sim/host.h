@@ -58,6 +58,8 @@ class Host final : public Node {
   uint32_t kernel_boots = 0;
   AllowedFailures allowed_failures;
   bool may_lack_drops = false;  // etcd has lost some that only it had, since the cluster healed.
+  // Until the successor serves, these changes are under way, so the pages may have left the pool.
+  std::multimap<VmId, PageRange> changed_by_duplicates;
   Time last_lacked_room = Time::min();
   uint64_t max_charged_journal_bytes = 0;  // So far. A log outlasts the VMs that made it long.
   std::map<std::string, Tenant> tenants;

@@ -80,8 +80,8 @@ class Node {
   // This host has got an old disk, and has not served since. It may stop, once, when a pool node
   // that answers late tells it so.
   bool may_hear_of_old_disk = false;
-  // This host lost its disk during a start, and has not served since. If etcd has forgotten that
-  // start, the host may stop, once, when it meets its fence (N740).
+  // This host lost its disk during a start. If etcd has forgotten that start before the host served
+  // again, the host may stop, once, when it meets its fence (N740). That may arrive late.
   bool has_lost_a_start = false;
   bool has_bad_sector = false;
   bool reads_have_failed = false;

@@ -122,6 +122,29 @@ TEST(OldDiskOnABranch, ReplacesNoNewerCatalogBeforeItIsFoundOut) {
   }
 }
 
+TEST(OldDiskOnABranch, WaitsOnceEveryWitnessOfTheLostWriteHasLostItsDisk) {
+  Restarts script;
+  const CommitCounter lost = script.go_back_after([&] {
+    script.reach(Reach::pool);
+    script.change(script.local[0]);
+  });
+  script.reach(Reach::etcd);
+  script.restart_until_past(lost);
+  for (int runs = 0; runs < 3; ++runs) {
+    script.change(script.local[1]);
+    script.world.run_for(3s);
+    script.restart();
+  }
+  script.host.lose_power();
+  for (size_t i = 0; i < 3; ++i) {
+    script.replace_disk(script.node(i));
+    script.world.run_for(30s);
+  }
+  script.settle();
+  EXPECT_FALSE(script.host_comes_back());
+  EXPECT_THAT(script.host.waiting_for(), testing::StartsWith("an operator"));
+}
+
 TEST(OldDiskOnABranch, IsFoundOutIfThePoolMissedTheWriteAndReturnsFirst) {
   Restarts script;
   script.cut_pool_off_from_etcd();
@@ -167,6 +190,30 @@ TEST(OldDiskOnABranch, IsFoundOutThoughItsOwnLastChangeHasTheCounterOfTheLostOne
   script.expect_recovery();
 }
 
+// The run on the empty disk takes the old disk's last change from the marker, and records that.
+TEST(OldDiskOnABranch, IsFoundOutAfterARunOnAnEmptyDisk) {
+  for (const Reach knows : {Reach::etcd, Reach::pool}) {
+    Restarts script;
+    script.change_alone(script.local[0]);
+    script.world.run_for(2s);
+    const CommitCounter lost = script.go_back_after([&] {
+      script.reach(knows);
+      script.change(script.local[0]);
+      script.world.run_for(2s);
+    });
+    script.restart_until_past(lost);
+    script.change(script.local[1]);
+    script.host.kill();
+    const Image old = script.computer.disk.durable();
+    script.computer.disk.restore({});
+    script.reach(Reach::both);
+    script.restart();
+    script.host.kill();
+    script.computer.disk.restore(old);
+    script.expect_recovery();
+  }
+}
+
 // Both histories are on one branch, and only their runs differ.
 TEST(OldDiskOnABranch, IsFoundOutIfItWentBackWithinItsBranch) {
   Restarts script;
@@ -179,7 +226,7 @@ TEST(OldDiskOnABranch, IsFoundOutIfItWentBackWithinItsBranch) {
   });
   script.restart_until_past(lost);
   script.change(script.local[1]);
-  script.expect_unprovable_pool_pages();
+  script.expect_recovery();
 }
 
 // The pool copies the old disk's changes from etcd before the host can ask it.
@@ -210,6 +257,24 @@ TEST(OldDiskOnABranch, IsFoundOutIfOnlyThePoolKnowsOfAWriteWithinItsBranch) {
       script.expect_unprovable_pool_pages();
     }
   }
+}
+
+// Neither history has the pool's opinion, so they are on one branch.
+TEST(OldDiskOnABranch, IsFoundOutIfEtcdForgetsAWriteWithinItsBranch) {
+  Restarts script;
+  script.reach(Reach::etcd);
+  script.restart();
+  script.change(script.local[0]);
+  script.host.kill();
+  const Etcd::Keys backup = script.world.etcd.keys;
+  const CommitCounter lost = script.go_back_after([&] {
+    script.restart();
+    script.change(script.local[0]);
+    script.world.run_for(5s);
+  });
+  script.world.etcd.keys = backup;
+  pass_with_etcd_alone(script, lost);
+  script.expect_unprovable_pool_pages();
 }
 
 TEST(OldDiskOnABranch, AMereCopyOfItCostsNoPoolPage) {

@@ -142,11 +142,53 @@ TEST_F(RestoredEtcd, ALostHostDiskNeedsTheWholePoolAndThenAnOrder) {
   EXPECT_TRUE(host.waiting_for().starts_with("pool/2 to answer")) << host.waiting_for();
   node(2).start();
   EXPECT_FALSE(host_serves());
-  EXPECT_EQ(host.remedy(), pb::TRUST_CATALOG);
+  EXPECT_EQ(host.shard().status().other_remedy(), pb::TRUST_CATALOG);
   EXPECT_FALSE(host.shard().override_start(pb::TRUST_CATALOG, "another cost"));
   order(pb::TRUST_CATALOG);
   heal();
   read_everything();
+}
+
+// The host loses the pool at each moment of an overwrite. Only etcd may then know of the drop.
+TEST(ForgottenDrop, GivesNoStalePageWithoutAnOrderThatSaysSo) {
+  int forgotten = 0;
+  for (Duration delay = 0us; delay < 3ms; delay += 200us) {
+    for (const bool has_roll_call : {false, true}) {
+      Script script;
+      const Etcd::Keys backup = script.world.etcd.keys;
+      const PageNo page = script.pages_where(&PageLocation::in_pool).front();
+      script.world.loop.at(script.world.now() + delay, [&] { script.cut_host_off_both_ways(); });
+      const bool is_answered = script.world.run(script.write(page)).has_value();
+      script.world.run_for(3ms);
+      script.world.etcd.restore(backup);
+      if (has_roll_call) script.heal_and_read();
+      script.replace_disk(script.host);
+      script.world.fabric.mend_all();
+      ASSERT_EQ(script.host_comes_back(), has_roll_call);
+      if (!has_roll_call) {
+        forgotten += is_answered;
+        EXPECT_EQ(script.host.remedy(), pb::DISCARD_PAGES);
+        EXPECT_TRUE(script.host.shard().status().cost_of_other_remedy().contains(
+            "just as this host lost the pool"));
+        ASSERT_TRUE(is_answered ? script.host.discard_pages()
+                                : script.host.shard().override_start(pb::TRUST_CATALOG));
+      }
+      script.heal_and_read();
+    }
+  }
+  EXPECT_GT(forgotten, 0);
+}
+
+TEST(ForgottenDrop, CannotHarmMemoryGuestsSoTheirHostAdvisesToKeepItsPages) {
+  Script script;
+  script.vm().space()->record_as_memory();
+  ASSERT_TRUE(script.world.run(script.write(0)));
+  script.world.run_for(5s);
+  script.host.lose_power();
+  script.world.etcd.restore(script.world.etcd.keys);
+  script.replace_disk(script.host);
+  ASSERT_FALSE(script.host_comes_back());
+  EXPECT_EQ(script.host.remedy(), pb::TRUST_CATALOG);
 }
 
 // The disk has had two incarnations that etcd forgets, so it outranks the one that stands in for

@@ -129,8 +129,7 @@ TEST_F(RiskOfADeadNode, IsNotOverstatedJustAfterADrain) {
   world.run(order_drain(cluster, leaver));
   ASSERT_TRUE(world.run_until([&] { return leaver.status().state() == pb::PoolMember::LEFT; }));
   dead.kill();
-  world.run_for(1s);
-  ASSERT_GT(bytes_said_to_be_unreachable(), 0);
+  ASSERT_TRUE(world.run_until([&] { return bytes_said_to_be_unreachable() > 0; }, 1s));
   const std::string said = refusal_for(dead, false);
   EXPECT_TRUE(said.contains("No host that answered has a page without a copy")) << said;
   EXPECT_TRUE(said.contains("has gone bad unnoticed is lost with pool/1")) << said;

@@ -135,17 +135,14 @@ TEST(OldDiskAfterAnOutage, WhatOnlyEtcdHeardOfReachesThePoolAsSoonAsItAnswers) {
   }
 }
 
-TEST_F(OldDisk, NeedsAnOrderIfEtcdForgetsWhatOnlyItHeardOf) {
+TEST_F(OldDisk, WhatOnlyEtcdHeardOfReachesThePoolThoughTheHostIsDown) {
   const auto backup = world.etcd.keys;
   cut_host_off_both_ways();
   ASSERT_TRUE(world.run(write(local[0], 10s)));
   host.lose_power();
   world.run_for(3s);
-  world.etcd.restore(backup);
-  world.fabric.mend_all();
-  replace_disk(host, old);
-  EXPECT_FALSE(host_comes_back());
-  EXPECT_EQ(host.remedy(), pb::TRUST_DISK);
+  world.etcd.keys = backup;
+  reboot_on_old_disk();
 }
 
 TEST_F(OldDisk, AHostThatReachesNobodyRefusesChangesAndServesReads) {

@@ -1,5 +1,5 @@
 // Old disks that only the pool can expose, because they go back into an outage of etcd.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "admin/removal.h"
 #include "sim/run/test_script.h"
@@ -213,7 +213,11 @@ TEST(PoolRollbackOfAnySize, AfterAPowerCutAHostKeepsEveryPageThoughManyNodesAreL
     for (Node* each : script.cluster.nodes()) each->lose_power();
     for (size_t i = (size - 2) / 2; i < size; ++i) script.cluster.pool()[i]->start();
     script.host.start();
-    script.world.run_for(20s);
+    if (script.host_comes_back()) {
+      EXPECT_TRUE(script.pages_where(&PageLocation::is_lost).empty());
+    } else {
+      EXPECT_THAT(script.host.waiting_for(), testing::ContainsRegex("^pool/[0-2].* to answer"));
+    }
     script.heal_and_read();
   }
 }

@@ -43,22 +43,6 @@ struct PoolWitness : testing::Test, Script {
     for (PoolServer* server : cluster.pool()) server->kill();
     world.etcd.keys = backup;
   }
-  // As etcd's supervisor does. The other tests hold even without that.
-  void announce_the_restore() { world.etcd.begin_era(EraCause::restore); }
-  void expect_to_need_an_order_even_with(Node& late) {
-    late.kill();
-    replace_disk(host);
-    ASSERT_FALSE(host_comes_back());
-    late.start();
-    expect_to_need_an_order();
-    ASSERT_TRUE(host.shard().override_start(pb::TRUST_CATALOG));
-    heal_and_read();
-  }
-  void expect_to_need_an_order() {
-    if (host_comes_back()) read_everything();
-    ASSERT_FALSE(host.serving());
-    EXPECT_TRUE(host.waiting_for().starts_with("an operator")) << host.waiting_for();
-  }
 };
 
 // Its peers and etcd hear of a commit up to a second late, so most of these rollbacks leave no
@@ -120,16 +104,16 @@ TEST_F(PoolWitness, AnEmptiedNodeThatEtcdHasForgottenDoesNotPassForANewOne) {
 }
 
 TEST_F(PoolWitness, NorIfOnlyItsPartnerHadEverHeardOfIt) {
+  world.etcd.is_external = true;
   const Etcd::Keys backup = world.etcd.keys;
   for (const size_t i : {1, 2}) member(i).kill();
   cluster.add_pool_node().start();
   world.run_for(3s);
   overwrite_and_restore(backup);
-  announce_the_restore();
   replace_disk(member(3));
   for (const size_t i : {1, 2}) member(i).start();
   world.run_for(15s);
-  expect_to_need_an_order_even_with(member(0));
+  recover_without(member(0));
 }
 
 TEST_F(PoolWitness, AnEmptiedNodeWaitsForAMemberThatOnlyItsPeersRemember) {
@@ -188,6 +172,7 @@ TEST_F(PoolWitness, ATermIsNotUsedWhileOnlyEtcdAndThePartnerKnowIt) {
 // Node 3 misses the return of nodes 1 and 2, and is then the only one that the emptied node can
 // ask.
 TEST_F(PoolWitness, AHandOverCountsForNothingWhileAWitnessOfALaterTermMayBeDown) {
+  world.etcd.is_external = true;
   cluster.add_pool_node().start();
   world.run_for(10s);
   for (const size_t i : {1, 2}) member(i).kill();
@@ -198,12 +183,11 @@ TEST_F(PoolWitness, AHandOverCountsForNothingWhileAWitnessOfALaterTermMayBeDown)
   world.run_for(3s);
   member(2).kill();
   overwrite_and_restore(backup);
-  announce_the_restore();
   replace_disk(member(0));
   member(3).start();
   world.run_for(15s);
   member(2).start();
-  expect_to_need_an_order_even_with(member(1));
+  recover_without(member(1));
 }
 
 TEST_F(PoolWitness, AnIncarnationThatOnlyTheHostHeardDoesNotHideALaterJointLoss) {
@@ -297,6 +281,7 @@ struct HiddenPartner : PoolWitness, testing::WithParamInterface<int> {};
 // and nobody can tell it of that node before node 3 asks it. The outage ends at various moments,
 // since node 0 must not take node 3 for absent and replace it just as it learns of it either.
 TEST_P(HiddenPartner, AJointLossIsAdmittedThoughOneNodeHasNotLearntOfTheOther) {
+  world.etcd.is_external = true;
   const Etcd::Keys backup = world.etcd.keys;
   cluster.add_pool_node().start();
   world.run_for(10s);
@@ -307,7 +292,6 @@ TEST_P(HiddenPartner, AJointLossIsAdmittedThoughOneNodeHasNotLearntOfTheOther) {
 
   for (const size_t i : {1, 2}) member(i).kill();
   overwrite_and_restore(backup);
-  announce_the_restore();
   replace_disk(member(0));
   ASSERT_TRUE(world.run_until([&] { return member(0).serving(); }, 20s));
   member(0).computer().etcd.cut_off = true;
@@ -322,7 +306,9 @@ TEST_P(HiddenPartner, AJointLossIsAdmittedThoughOneNodeHasNotLearntOfTheOther) {
   member(0).computer().etcd.cut_off = false;
   world.fabric.mend_all();
   replace_disk(host);
-  expect_to_need_an_order();
+  if (host_comes_back()) read_everything();
+  EXPECT_FALSE(host.serving());
+  EXPECT_EQ(host.remedy(), pb::DISCARD_PAGES);
   for (const size_t i : {0, 3}) EXPECT_TRUE(member(i).status().caught_up());
 }
 INSTANTIATE_TEST_SUITE_P(AtEachMoment, HiddenPartner, testing::Range(0, 20));
@@ -370,6 +356,7 @@ TEST(PoolWitnessInTurn, SpacedLossesCostNoPoolPageThoughEtcdForgetsTheHandOver) 
 // The same bytes survive as above, so this is what forbids believing node 2's word on the
 // hand-over. Node 1 has forgotten its bar, and cannot tell that it ever had one.
 TEST_F(PoolWitness, AHandOverThatItsMakerForgotAndOutlivedProvesNothing) {
+  world.etcd.is_external = true;
   const Etcd::Keys backup = world.etcd.keys;
   node(0).lose_power();
   world.run_for(30s);
@@ -379,15 +366,17 @@ TEST_F(PoolWitness, AHandOverThatItsMakerForgotAndOutlivedProvesNothing) {
   node(0).start();
   world.run_for(3s);
   overwrite_and_restore(backup);
-  announce_the_restore();
   for (const size_t i : {0, 1}) replace_disk(node(i));
   node(2).start();
   replace_disk(host);
-  expect_to_need_an_order();
+  if (host_comes_back()) read_everything();
+  ASSERT_FALSE(host.serving());
+  EXPECT_EQ(host.remedy(), pb::DISCARD_PAGES);
 }
 
 // The same again, but node 1 forgets its bar by rebooting on a disk from before the hand-over.
 TEST_F(PoolWitness, NorDoesOneThatItForgotByGoingBackToAnOldDisk) {
+  world.etcd.is_external = true;
   const Etcd::Keys backup = world.etcd.keys;
   node(0).lose_power();
   const Image old = disk_of(node(1));
@@ -400,7 +389,7 @@ TEST_F(PoolWitness, NorDoesOneThatItForgotByGoingBackToAnOldDisk) {
   std::ignore = world.run(write(pages_where(&PageLocation::in_pool).front(), 10s));
   host.lose_power();
   for (const size_t i : {0, 1}) node(i).lose_power();
-  world.etcd.restore(backup);
+  world.etcd.keys = backup;
   for (const size_t i : {0, 1}) replace_disk(node(i));
   node(2).start();
   replace_disk(host);
@@ -458,12 +447,13 @@ TEST(ThirdRecord, AMarkerFromAnotherDiskHidesNone) {
   const Image old = computer.disk.durable();
   run.lose_the_last_catalog({});
   run.node(2).kill();
-  run.world.etcd.restore({});
+  run.world.etcd.is_external = true;
+  run.world.etcd.keys.clear();
   run.node(0).start();
   while (!computer.rollback_marker.counter) run.world.run_for(10us);
   run.node(0).kill();
   computer.disk.restore(old);
-  run.expect_host_to_wait(pb::TRUST_CATALOG);
+  run.expect_host_to_wait();
 }
 
 TEST(ThirdRecord, EtcdExposesTheOldDiskInAPoolOfTwo) {
@@ -710,7 +700,7 @@ TEST(ThirdRecord, AHostWhosePairIsCutOffMakesItItself) {
 }
 
 // Node 2 returns while the pair and the host are down, and etcd is restored afterwards.
-TEST(ThirdRecord, OneThatOnlyEtcdHadIsNotMissedThoughAThirdNodeIsBack) {
+TEST(ThirdRecord, AThirdNodeCopiesOneThatOnlyEtcdHas) {
   for (uint64_t seed = 1; const bool is_by_host : {false, true}) {
     for (const auto& old : kEitherOrBoth) {
       PairedHost run(seed++, 3);
@@ -721,8 +711,8 @@ TEST(ThirdRecord, OneThatOnlyEtcdHadIsNotMissedThoughAThirdNodeIsBack) {
       run.lose_the_last_catalog(old);
       run.node(2).start();
       run.world.run_for(3s);
-      run.world.etcd.restore(backup);
-      run.expect_host_to_wait(pb::TRUST_CATALOG);
+      run.world.etcd.keys = backup;
+      run.expect_host_to_wait();
     }
   }
 }
@@ -766,14 +756,15 @@ TEST(ThirdRecord, TwoNodesThatRebootTogetherWaitForAnAbsentOneThatMayHaveIt) {
       run.world.run_for(5s);
       run.replace_disk(run.host, {});
       for (const size_t i : {0, 1}) run.replace_disk(run.node(i), disks.at(i));
-      run.world.etcd.restore(backup);
+      run.world.etcd.is_external = true;
+      run.world.etcd.keys = backup;
       run.start_all();
       run.node(2).kill();
       run.part(run.host, run.node(2));
       if (run.world.run_until([&] { return run.host.serving(); }, 20s)) run.read_everything();
       run.node(2).start();
       if (run.world.run_until([&] { return run.host.serving(); }, 5s)) run.read_everything();
-      run.expect_host_to_wait(pb::TRUST_CATALOG);
+      run.expect_host_to_wait();
     }
   }
 }
@@ -808,7 +799,7 @@ TEST(ThirdRecord, OneThatOnlyEtcdHasIsLostInARestore) {
   run.world.etcd.restore(backup);
   run.start_all();
   if (run.world.run_until([&] { return run.host.serving(); }, 30s)) run.read_everything();
-  EXPECT_EQ(run.host.remedy(), pb::TRUST_CATALOG);
+  EXPECT_EQ(run.host.remedy(), pb::DISCARD_PAGES);
 }
 
 // Node 2 has the record, but nobody else knows any more that there is such a node to wait for.
@@ -826,11 +817,12 @@ TEST(ThirdRecord, OneOnANodeThatAllHaveForgottenIsMissed) {
   run.start_all();
   run.node(2).kill();
   if (run.world.run_until([&] { return run.host.serving(); }, 30s)) run.read_everything();
-  EXPECT_EQ(run.host.remedy(), pb::TRUST_CATALOG);
+  EXPECT_EQ(run.host.remedy(), pb::DISCARD_PAGES);
 }
 
 // Node 3 looks new to itself. Only node 2 knows better, and it comes back last.
 TEST_F(PoolWitness, AnEmptiedNodeThatLooksNewDoesNotVouchForItsEmptiedPartner) {
+  world.etcd.is_external = true;
   const Etcd::Keys backup = world.etcd.keys;
   node(1).kill();
   world.run_for(15s);
@@ -838,13 +830,14 @@ TEST_F(PoolWitness, AnEmptiedNodeThatLooksNewDoesNotVouchForItsEmptiedPartner) {
   world.run_for(10s);
   member(2).kill();
   overwrite_and_restore(backup);
-  announce_the_restore();
   for (const size_t i : {0, 3}) replace_disk(member(i));
   member(1).start();
   world.run_for(5s);
   member(2).start();
   replace_disk(host);
-  expect_to_need_an_order();
+  if (host_comes_back()) read_everything();
+  ASSERT_FALSE(host.serving());
+  EXPECT_EQ(host.remedy(), pb::DISCARD_PAGES);
 }
 
 }  // namespace

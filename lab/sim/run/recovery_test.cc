@@ -82,6 +82,26 @@ TEST(Recovery, PagesThatCannotBeProvedCurrentStayUntilAnOperatorDiscardsThem) {
   script.heal_and_read();
 }
 
+TEST(Recovery, TwoLostPoolDisksCostOnlyThePagesThatBothHeld) {
+  for (size_t first = 0; first < 3; ++first) {
+    for (const bool drains : {false, true}) {
+      Script script;
+      script.host.kill();
+      script.node(first).kill();
+      script.replace_disk(script.node(first + 1));
+      script.replace_disk(script.node(first));
+      if (drains) {
+        script.cluster.add_pool_node().start();
+        script.world.run(order_drain(script.cluster, script.node(first)));
+        script.world.run_for(30s);
+      }
+      script.replace_disk(script.host);
+      ASSERT_TRUE(script.host_comes_back()) << script.host.waiting_for();
+      script.heal_and_read();
+    }
+  }
+}
+
 TEST(Recovery, ADrainDoesNotHideThatThreeNodesLostTheirDisksTogether) {
   for (size_t first = 0; first < 3; ++first) {
     Script script;

@@ -36,7 +36,9 @@ struct ReplacedMachine : testing::Test {
 
   // The checker allows no loss of the pages that the replacement has written.
   void expect_refusal() {
-    EXPECT_TRUE(boot_first_machine().contains("--take-over, which gives up every page"));
+    const bool is_blank = first.disk.durable().read(0, kBlockSize) == Bytes(kBlockSize, 0);
+    EXPECT_TRUE(boot_first_machine().starts_with(is_blank ? "this host last ran on another machine"
+                                                          : "this machine was replaced"));
     script.heal_and_read();
   }
 

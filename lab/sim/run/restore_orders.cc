@@ -25,6 +25,7 @@ bool may_need_order(Cluster& cluster, const std::string& awaited) {
     return cluster.pool_nodes_lost_since_healing() >= 2;
   if (awaited.contains("lost with the disks"))
     return cluster.pool_nodes_lost_since_healing() + cluster.etcd_may_go_back >= 3;
+  if (awaited.contains("only its external etcd")) return cluster.world.etcd.is_external;
   return awaited.contains("etcd was restored");
 }
 
@@ -37,6 +38,9 @@ void give_orders_after_restore(Cluster& cluster) {
     spdlog::debug("an operator decides for {}, which waits for {}", host.name(), awaited);
     if (host.remedy() == pb::TRUST_DISK) {
       decide_on_disk(cluster, host);
+    } else if (host.remedy() == pb::TRUST_CATALOG || awaited.ends_with("trust-catalog is safe")) {
+      rare_path<"sim: an operator trusts a catalog as the host advises">();
+      std::ignore = host.shard().override_start(pb::TRUST_CATALOG);
     } else if (cluster.pool_may_have_lost_pages() || host.may_lack_drops) {
       std::ignore = host.discard_pages();
     } else {

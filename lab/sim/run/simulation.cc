@@ -36,7 +36,9 @@ void Simulation::run(bool always_mixes) {
   scope_.spawn(audit_loop());
   scope_.spawn(operator_loop());
   // An etcd that is external, or was upgraded, has had no era.
-  if (world.random().chance(0.8)) world.etcd.begin_era(EraCause::new_cluster);
+  world.etcd.is_external = world.random().chance(0.1);
+  if (!world.etcd.is_external && world.random().chance(0.9))
+    world.etcd.begin_era(EraCause::new_cluster);
   FaultSchedule faults(cluster);
   add_vms();
   for (uint32_t i = 0; i < cluster.plan.fault_rounds;) {

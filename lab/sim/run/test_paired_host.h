@@ -78,11 +78,11 @@ struct PairedHost : Simulation {
     if (world.run_until([&] { return host.serving(); }, 30s)) return read_everything();
     EXPECT_EQ(host.remedy(), pb::DISCARD_PAGES);
   }
-  void expect_host_to_wait(pb::Remedy order = pb::DISCARD_PAGES) {
+  void expect_host_to_wait() {
     start_all();
     if (world.run_until([&] { return host.serving(); }, 30s)) read_everything();
     ASSERT_FALSE(host.serving());
-    EXPECT_EQ(host.remedy(), order);
+    EXPECT_EQ(host.remedy(), pb::DISCARD_PAGES);
   }
 
   Host& host = cluster.hosts.front();

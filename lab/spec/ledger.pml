@@ -397,7 +397,7 @@ inline judge() {
     (disk.head.change < me.top.change || (disk.is_recovered && HAS(RETURNING_RECOVERED_DISK_IS_OLD)));
   if
   :: (ERA == 1 && IS_NEW_ERA && HAS(ORDER_AFTER_A_RESTORE)) ||
-     (ERA == 3 && is_old && UNSURE >= 2 && HAS(ORDER_FOR_AN_UNSURE_PAIR)) ||
+     ((ERA == 3 || IS_NEW_ERA) && is_old && UNSURE >= 2 && HAS(ORDER_FOR_AN_UNSURE_PAIR)) ||
      (!is_old && HAS_LOST_A_MAJORITY && HAS(ORDER_AFTER_A_LOST_MAJORITY)) ||
      (LOST_WITNESSES + IS_NEW_ERA >= 3 && HAS(ORDER_AFTER_THREE_LOSSES)) ||
      (HAS_LATER_WRITES && !me.top.is_open_ended && HAS(ORDER_FOR_OTHER_LAST_WRITES)) ||

@@ -94,8 +94,8 @@ const char* reason_for(Doubt doubt) {
       return "an operator: it has lost its disk, and since etcd was restored, nothing shows that "
              "the pool still has its newest lists of pages and VMs";
     case Doubt::unannounced_restore:
-      return "an operator: it has lost its disk, and only its external etcd shows that the pool "
-             "still has its newest list of pages. Unless etcd was restored or emptied, "
+      return "an operator: it has lost its disk, and only etcd shows that the pool still has "
+             "its newest list of pages. Unless etcd was restored, emptied or put on old disks, "
              "trust-catalog is safe";
     case Doubt::upgrade:
       return "an operator: it lost its disk before it was upgraded, and nothing shows that the "
@@ -116,7 +116,7 @@ const char* risk_of_trust(Doubt doubt) {
              "since only etcd recorded that. Guests with paged RAM check their pages themselves, "
              "unless release 0.1.0 started them.";
     case Doubt::unannounced_restore:
-      return " That cannot be, unless etcd was restored or emptied.";
+      return " That cannot be, unless etcd was restored, emptied or put on old disks.";
     default:
       return "";
   }

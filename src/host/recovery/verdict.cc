@@ -18,12 +18,14 @@ struct Findings {
   pb::LedgerHead top;
   std::optional<Epoch> fork;  // See host/ledger/timeline.h.
   Epoch last_own_epoch{};     // Of the heads on the disk's side of that.
+  Epoch fence{};
   Serial catalog;
   Serial floor;
   Serial forgotten_catalog;  // Of a root that etcd has lost, together with its drops.
   uint32_t last_incarnation = 0;
   bool has_segments = false;
   bool is_known_to_pool = false;
+  bool has_later_set = false;    // Than the root.
   bool is_root_current = false;  // Its set is the last that there was.
   std::vector<PoolNodeId> silent_members;
   // Of the root's set.
@@ -93,14 +95,16 @@ Findings sum_up(const Evidence& evidence) {
         found.forgotten_catalog = std::max(found.forgotten_catalog, decode(head.catalog()));
     }
     found.catalog = std::max(found.catalog, answer->catalog);
-    found.last_incarnation = std::max(found.last_incarnation, incarnation_of(answer->fence));
+    found.fence = std::max(found.fence, answer->fence);
     found.has_segments |= answer->has_segments;
     found.is_known_to_pool |= answer->has_manifest || answer->has_segments;
   }
-  found.last_incarnation = std::max(found.last_incarnation, incarnation_of(Epoch{root.epoch()}));
+  found.last_incarnation =
+      std::max(found.last_incarnation, incarnation_of(std::max(found.fence, Epoch{root.epoch()})));
+  found.has_later_set = last_set > decode(root.set().number());
   found.is_root_current = evidence.etcd &&
                           is_of_era(evidence.etcd->record.roll_call(), evidence.etcd->era) &&
-                          root.head().has_witness_set() && decode(root.set().number()) >= last_set;
+                          root.head().has_witness_set() && !found.has_later_set;
   count_witnesses(found, evidence, root.set());
   return found;
 }
@@ -147,10 +151,16 @@ std::optional<std::vector<PoolNodeId>> awaited_nodes(const Evidence& evidence,
 }
 
 // A start that has taken an epoch may serve at any moment, so it counts as the host's last place.
+// But one in a backup has ended with its era, unless it had fenced the pool by then.
 // No boot recurs, so one that came between two starts in this boot was a clone's.
-bool ran_elsewhere(const HostMachine& own, const pb::LedgerRoot& root, const pb::LedgerHead& top) {
-  const bool is_root_later = incarnation_of(Epoch{root.epoch()}) > top.counter().incarnation() ||
-                             top.counter().machine() == 0;
+bool ran_elsewhere(const Evidence& evidence, const pb::LedgerRoot& root, const Findings& found) {
+  const HostMachine& own = evidence.machine;
+  const pb::LedgerHead& top = found.top;
+  const bool has_ended = evidence.etcd && root.issued_in() != evidence.etcd->era.restore() &&
+                         found.is_known_to_pool && found.fence < Epoch{root.epoch()};
+  const bool is_root_later =
+      (incarnation_of(Epoch{root.epoch()}) > top.counter().incarnation() && !has_ended) ||
+      top.counter().machine() == 0;
   const MachineId last{is_root_later ? root.machine() : top.counter().machine()};
   return (last != own.id && last != MachineId::unknown) ||
          (own.boot != BootId::unknown && BootId{root.former_boot()} == own.boot);
@@ -168,7 +178,8 @@ bool may_hold_lease(const HostMachine& own, const pb::LedgerHead& head) {
 // host has kept for long shows in its witnesses' heads, so the nodes outside it count as one.
 bool may_have_lost_a_pair(const Evidence& evidence, const Findings& found) {
   const size_t others = evidence.members.size() - (found.witnesses - found.left);
-  return found.witnesses - found.vouching + (found.is_root_current ? others > 0 : others) >= 2;
+  const bool is_set_old = found.has_later_set || found.witnesses == 0;
+  return found.witnesses - found.vouching + (is_set_old ? others : others > 0) >= 2;
 }
 
 Verdict::Doubt doubt_about_catalog(const Findings& found, bool is_restored) {
@@ -246,8 +257,8 @@ Verdict judge(const Evidence& evidence) {
   verdict.outlasts_lease = (is_restored && !is_new_host && may_have_lost_a_pair(evidence, found)) ||
                            may_hold_lease(evidence.machine, found.top) ||
                            may_hold_lease(evidence.machine, root.head());
-  if (is_blocked_by(Obstacle::other_machine, !evidence.machine.takes_over &&
-                                                 ran_elsewhere(evidence.machine, root, found.top)))
+  if (is_blocked_by(Obstacle::other_machine,
+                    !evidence.machine.takes_over && ran_elsewhere(evidence, root, found)))
     return verdict;
   if (!evidence.etcd) {
     verdict.action = Action::resume;
@@ -259,7 +270,9 @@ Verdict judge(const Evidence& evidence) {
   if (verdict.action != Action::reboot && has_pool) {
     verdict.doubt =
         verdict.is_mixed ? Verdict::Doubt::mixed : doubt_about_catalog(found, is_restored);
-    const bool distrusts_root = is_old && evidence.has_external_etcd;
+    // A supervisor cannot tell a cold start from one on old disks.
+    const bool distrusts_root = is_old && (evidence.has_external_etcd ||
+                                           !is_of_era(evidence.etcd->record.roll_call(), era));
     const bool has_doubt = verdict.doubt != Verdict::Doubt::none;
     if ((has_doubt || distrusts_root) && !found.silent_members.empty() && !is_trusted) {
       verdict.obstacle = Obstacle::pool;

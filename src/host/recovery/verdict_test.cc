@@ -270,6 +270,16 @@ TEST(Verdict, AStartWaitsForTheLeaseOfAMachineThatEverybodyMayHaveForgotten) {
   EXPECT_TRUE(judge(Scene().disk_at({}).restored().emptied({0, 1})).outlasts_lease);
 }
 
+TEST(Verdict, AStartElsewhereThatOnlyABackupKnowsOfNeedsNoTakeOver) {
+  Scene scene;
+  scene.etcd->root.set_epoch(std::to_underlying(make_epoch(3, 1)));
+  scene.etcd->root.set_machine(2);
+  EXPECT_EQ(judge(scene).obstacle, Obstacle::other_machine);
+  EXPECT_EQ(judge(scene.restored()).obstacle, Obstacle::restore);
+  scene.on({0}, [](auto& it) { it.fence = make_epoch(3, 1); });
+  EXPECT_EQ(judge(scene).obstacle, Obstacle::other_machine);
+}
+
 TEST(Verdict, AnotherMachineNeedsAnOrderAndAnyOtherBootWaitsForTheLease) {
   Scene scene;
   EXPECT_FALSE(judge(scene).outlasts_lease);

@@ -17,8 +17,8 @@ void CatalogTracker::on_request_to(const std::string& node, ByteView message) {
     for (uint32_t slot = 0; slot < segment.slots(); ++slot) {
       if (test_bit(segment.current(), slot)) {
         slots.try_emplace(slot, number_of(update));
-      } else {
-        slots.erase(slot);
+      } else if (slots.contains(slot) && slots.at(slot) <= number_of(update)) {
+        slots.erase(slot);  // An earlier catalog may leave late, on a new connection.
       }
     }
   }

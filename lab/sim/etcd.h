@@ -29,6 +29,7 @@ struct Etcd {
   bool down = false;
   double flakiness = 0;  // The share of calls whose outcome stays unknown.
 
+  uint64_t cold_starts = 0;
   uint64_t restores = 0;
   uint64_t revivals = 0;  // Those that went to an abandoned history.
   uint64_t calls = 0;

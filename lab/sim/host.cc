@@ -32,7 +32,8 @@ Host::Daemon::Daemon(Host& host, Machine machine)
 
 ShardOptions Host::options_for_this_start() const {
   ShardOptions options = options_;
-  options.host_machine = {runs_on_clones ? MachineId{1} : machine_id(), is_moving_,
+  options.host_machine = {runs_on_clones ? MachineId{1} : machine_id(),
+                          is_moving_ || move_may_be_forgotten,
                           BootId{std::to_underlying(machine_id()) << 32 | kernel_boots}};
   if (runs_with_wrong_secret_) options.secret[0] ^= 1;
   return options;

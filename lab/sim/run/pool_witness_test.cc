@@ -41,9 +41,25 @@ struct PoolWitness : testing::Test, Script {
     world.run_for(1500ms);
     host.lose_power();
     for (PoolServer* server : cluster.pool()) server->kill();
-    world.etcd.keys = backup;
+    go_back_to(backup);
   }
+  void go_back_to(const Etcd::Keys& backup) {
+    world.etcd.keys = backup;
+    if (has_cold_start) world.etcd.begin_era(EraCause::cold_start);
+  }
+  // A supervisor takes data folders that were put back by hand for a power cut.
+  void choose_etcd(bool is_external) {
+    world.etcd.is_external = is_external;
+    has_cold_start = !is_external;
+  }
+
+  bool has_cold_start = false;
 };
+
+struct UnannouncedRestore : PoolWitness, testing::WithParamInterface<bool> {
+  UnannouncedRestore() { choose_etcd(GetParam()); }
+};
+INSTANTIATE_TEST_SUITE_P(ExternalEtcd, UnannouncedRestore, testing::Bool());
 
 // Its peers and etcd hear of a commit up to a second late, so most of these rollbacks leave no
 // trace in any counter.
@@ -103,8 +119,7 @@ TEST_F(PoolWitness, AnEmptiedNodeThatEtcdHasForgottenDoesNotPassForANewOne) {
   recover_without(member(0));
 }
 
-TEST_F(PoolWitness, NorIfOnlyItsPartnerHadEverHeardOfIt) {
-  world.etcd.is_external = true;
+TEST_P(UnannouncedRestore, NorIfOnlyItsPartnerHadEverHeardOfIt) {
   const Etcd::Keys backup = world.etcd.keys;
   for (const size_t i : {1, 2}) member(i).kill();
   cluster.add_pool_node().start();
@@ -171,8 +186,7 @@ TEST_F(PoolWitness, ATermIsNotUsedWhileOnlyEtcdAndThePartnerKnowIt) {
 
 // Node 3 misses the return of nodes 1 and 2, and is then the only one that the emptied node can
 // ask.
-TEST_F(PoolWitness, AHandOverCountsForNothingWhileAWitnessOfALaterTermMayBeDown) {
-  world.etcd.is_external = true;
+TEST_P(UnannouncedRestore, AHandOverCountsForNothingWhileAWitnessOfALaterTermMayBeDown) {
   cluster.add_pool_node().start();
   world.run_for(10s);
   for (const size_t i : {1, 2}) member(i).kill();
@@ -281,7 +295,7 @@ struct HiddenPartner : PoolWitness, testing::WithParamInterface<int> {};
 // and nobody can tell it of that node before node 3 asks it. The outage ends at various moments,
 // since node 0 must not take node 3 for absent and replace it just as it learns of it either.
 TEST_P(HiddenPartner, AJointLossIsAdmittedThoughOneNodeHasNotLearntOfTheOther) {
-  world.etcd.is_external = true;
+  choose_etcd(GetParam() < 20);
   const Etcd::Keys backup = world.etcd.keys;
   cluster.add_pool_node().start();
   world.run_for(10s);
@@ -301,7 +315,7 @@ TEST_P(HiddenPartner, AJointLossIsAdmittedThoughOneNodeHasNotLearntOfTheOther) {
     member(i).start();
   }
   replace_disk(member(3));
-  world.run_for(5s + GetParam() * 70ms);
+  world.run_for(5s + GetParam() % 20 * 70ms);
 
   member(0).computer().etcd.cut_off = false;
   world.fabric.mend_all();
@@ -311,7 +325,7 @@ TEST_P(HiddenPartner, AJointLossIsAdmittedThoughOneNodeHasNotLearntOfTheOther) {
   EXPECT_EQ(host.remedy(), pb::DISCARD_PAGES);
   for (const size_t i : {0, 3}) EXPECT_TRUE(member(i).status().caught_up());
 }
-INSTANTIATE_TEST_SUITE_P(AtEachMoment, HiddenPartner, testing::Range(0, 20));
+INSTANTIATE_TEST_SUITE_P(AtEachMoment, HiddenPartner, testing::Range(0, 40));
 
 // The disk is slow, so that the kills fall between etcd's part and the journal's.
 TEST(PoolWitnessInTurn, ANodeMayBeKilledAtAnyMomentOfCatchingUpAfterARestore) {
@@ -355,8 +369,7 @@ TEST(PoolWitnessInTurn, SpacedLossesCostNoPoolPageThoughEtcdForgetsTheHandOver) 
 
 // The same bytes survive as above, so this is what forbids believing node 2's word on the
 // hand-over. Node 1 has forgotten its bar, and cannot tell that it ever had one.
-TEST_F(PoolWitness, AHandOverThatItsMakerForgotAndOutlivedProvesNothing) {
-  world.etcd.is_external = true;
+TEST_P(UnannouncedRestore, AHandOverThatItsMakerForgotAndOutlivedProvesNothing) {
   const Etcd::Keys backup = world.etcd.keys;
   node(0).lose_power();
   world.run_for(30s);
@@ -375,8 +388,7 @@ TEST_F(PoolWitness, AHandOverThatItsMakerForgotAndOutlivedProvesNothing) {
 }
 
 // The same again, but node 1 forgets its bar by rebooting on a disk from before the hand-over.
-TEST_F(PoolWitness, NorDoesOneThatItForgotByGoingBackToAnOldDisk) {
-  world.etcd.is_external = true;
+TEST_P(UnannouncedRestore, NorDoesOneThatItForgotByGoingBackToAnOldDisk) {
   const Etcd::Keys backup = world.etcd.keys;
   node(0).lose_power();
   const Image old = disk_of(node(1));
@@ -389,7 +401,7 @@ TEST_F(PoolWitness, NorDoesOneThatItForgotByGoingBackToAnOldDisk) {
   std::ignore = world.run(write(pages_where(&PageLocation::in_pool).front(), 10s));
   host.lose_power();
   for (const size_t i : {0, 1}) node(i).lose_power();
-  world.etcd.keys = backup;
+  go_back_to(backup);
   for (const size_t i : {0, 1}) replace_disk(node(i));
   node(2).start();
   replace_disk(host);
@@ -438,17 +450,26 @@ TEST(PoolWitnessInTurn, AJointLossIsRememberedThoughEtcdAndOneOfTheTwoForgetItAt
   }
 }
 
+struct ForgottenThirdRecord : testing::TestWithParam<bool> {
+  static void go_back(Etcd& etcd, const Etcd::Keys& backup) {
+    etcd.keys = backup;
+    etcd.is_external = GetParam();
+    if (!etcd.is_external)
+      etcd.begin_era(backup.empty() ? EraCause::emptied : EraCause::cold_start);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(ExternalEtcd, ForgottenThirdRecord, testing::Bool());
+
 // With etcd emptied, the start on an empty disk takes the old disk's incarnation once more, and
 // leaves a low counter in the rollback marker.
-TEST(ThirdRecord, AMarkerFromAnotherDiskHidesNone) {
+TEST_P(ForgottenThirdRecord, AMarkerFromAnotherDiskHidesNone) {
   PairedHost run(1, 3);
   run.pair_nodes_0_and_1();
   Computer& computer = run.node(0).computer();
   const Image old = computer.disk.durable();
   run.lose_the_last_catalog({});
   run.node(2).kill();
-  run.world.etcd.is_external = true;
-  run.world.etcd.keys.clear();
+  go_back(run.world.etcd, {});
   run.node(0).start();
   while (!computer.rollback_marker.counter) run.world.run_for(10us);
   run.node(0).kill();
@@ -700,7 +721,7 @@ TEST(ThirdRecord, AHostWhosePairIsCutOffMakesItItself) {
 }
 
 // Node 2 returns while the pair and the host are down, and etcd is restored afterwards.
-TEST(ThirdRecord, AThirdNodeCopiesOneThatOnlyEtcdHas) {
+TEST_P(ForgottenThirdRecord, AThirdNodeCopiesOneThatOnlyEtcdHas) {
   for (uint64_t seed = 1; const bool is_by_host : {false, true}) {
     for (const auto& old : kEitherOrBoth) {
       PairedHost run(seed++, 3);
@@ -711,7 +732,7 @@ TEST(ThirdRecord, AThirdNodeCopiesOneThatOnlyEtcdHas) {
       run.lose_the_last_catalog(old);
       run.node(2).start();
       run.world.run_for(3s);
-      run.world.etcd.keys = backup;
+      go_back(run.world.etcd, backup);
       run.expect_host_to_wait();
     }
   }
@@ -737,7 +758,7 @@ TEST(ThirdRecord, AHostPassesOnOneThatOnlyEtcdHas) {
 
 // The old disks and the restored etcd show node 2 as replaced. It alone knows better, and is late.
 // Then it reaches only its peers, so a floor must come to the host through them.
-TEST(ThirdRecord, TwoNodesThatRebootTogetherWaitForAnAbsentOneThatMayHaveIt) {
+TEST_P(ForgottenThirdRecord, TwoNodesThatRebootTogetherWaitForAnAbsentOneThatMayHaveIt) {
   using Case = std::pair<uint32_t, bool>;
   for (uint64_t seed = 1;
        const auto& [pool_nodes, is_by_host] : {Case{4, false}, {4, true}, {6, false}}) {
@@ -756,8 +777,7 @@ TEST(ThirdRecord, TwoNodesThatRebootTogetherWaitForAnAbsentOneThatMayHaveIt) {
       run.world.run_for(5s);
       run.replace_disk(run.host, {});
       for (const size_t i : {0, 1}) run.replace_disk(run.node(i), disks.at(i));
-      run.world.etcd.is_external = true;
-      run.world.etcd.keys = backup;
+      go_back(run.world.etcd, backup);
       run.start_all();
       run.node(2).kill();
       run.part(run.host, run.node(2));
@@ -821,8 +841,7 @@ TEST(ThirdRecord, OneOnANodeThatAllHaveForgottenIsMissed) {
 }
 
 // Node 3 looks new to itself. Only node 2 knows better, and it comes back last.
-TEST_F(PoolWitness, AnEmptiedNodeThatLooksNewDoesNotVouchForItsEmptiedPartner) {
-  world.etcd.is_external = true;
+TEST_P(UnannouncedRestore, AnEmptiedNodeThatLooksNewDoesNotVouchForItsEmptiedPartner) {
   const Etcd::Keys backup = world.etcd.keys;
   node(1).kill();
   world.run_for(15s);

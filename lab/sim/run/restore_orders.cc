@@ -25,7 +25,8 @@ bool may_need_order(Cluster& cluster, const std::string& awaited) {
     return cluster.pool_nodes_lost_since_healing() >= 2;
   if (awaited.contains("lost with the disks"))
     return cluster.pool_nodes_lost_since_healing() + cluster.etcd_may_go_back >= 3;
-  if (awaited.contains("only its external etcd")) return cluster.world.etcd.is_external;
+  if (awaited.contains("only etcd shows"))
+    return cluster.world.etcd.is_external || cluster.world.etcd.cold_starts > 0;
   return awaited.contains("etcd was restored");
 }
 

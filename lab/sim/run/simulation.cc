@@ -59,7 +59,7 @@ void Simulation::run(bool always_mixes) {
     }
     heal();
     cluster.etcd_may_go_back = false;
-    for (Host& host : cluster.hosts) host.may_lack_drops = false;
+    for (Host& host : cluster.hosts) host.may_lack_drops = host.move_may_be_forgotten = false;
     if (restores_etcd) world.run_for(kRecordsAreBackAfter);
     read_everything();
     if (!restores_etcd) ++i;  // Such a round loses no disk, so it does not count.

@@ -187,9 +187,12 @@ void PoolLinks::adopt(const pb::HostChange::Members& members) {
     const std::scoped_lock lock(mutex_);
     links_.swap(links);
   }
-  // A call to a former address would keep the next head from that node until it times
-  // out.
-  for (const Link& link : moved) link->reads.abandon_calls();
+  // A call to a former address would keep the next head or inventory from that node until it
+  // times out.
+  for (const Link& link : moved) {
+    link->reads.abandon_calls();
+    link->writes.abandon_calls();
+  }
 }
 
 // A link must be destroyed on the loop, so this holds the lock instead of a reference to it.

@@ -351,7 +351,9 @@ bool Start::settle_doubt(const Evidence& evidence, StartPlan& plan) {
   const std::string forgotten =
       std::string(doubt == Doubt::upgrade ? " A page whose overwrite was refused may be lost."
                                           : "") +
-      (is_restored ? " VMs that were removed may come back, and new ones may be missing." : "");
+      (is_restored
+           ? " VMs that were removed may come back, new ones may be missing, and quotas may be old."
+           : "");
   std::array orders = {
       std::pair(pb::TRUST_CATALOG,
                 fmt::format("The {} of pool pages in the newest list that survives come back, and "

@@ -57,7 +57,7 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
   void note_resident(PageNo page, Need need) override;
   void note_evicting(PageNo page) override;
   void check_local_copies(std::span<PageCopy> copies) override;
-  Task<bool> check_pool_copy(PageNo page, Version version) override {
+  Task<std::optional<PackedPage>> check_pool_copy(PageNo page, Version version) override {
     return vm_.memory.cache.check_pool_copy(model_.in_vm(page), version);
   }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;

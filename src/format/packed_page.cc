@@ -78,4 +78,8 @@ Bytes unpacked(const PackedPage& packed) {
   return page;
 }
 
+bool unpack_alike(const PackedPage& a, const PackedPage& b) {
+  return a.bytes == b.bytes || unpacked(a) == unpacked(b);
+}
+
 }  // namespace tierswap

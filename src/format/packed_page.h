@@ -25,5 +25,7 @@ PackedPage pack(ByteView page, Effort effort = Effort::quick);
 [[nodiscard]] bool unpack(ByteView packed, std::span<char, kPageSize> page);
 // For a page that is known to come from pack().
 Bytes unpacked(const PackedPage& packed);
+// Whether two such pages hold the same, though their forms may differ.
+bool unpack_alike(const PackedPage& a, const PackedPage& b);
 
 }  // namespace tierswap

@@ -7,13 +7,12 @@
 namespace tierswap {
 
 DirectLoader::DirectLoader(Loop& loop, WorkerScope& workers, GuestMemory& memory,
-                           const MemoryBackend& backend, const Fingerprinter& fingerprinter,
-                           Frames& frames, Inbox& inbox, PrefetchPrice& prefetch_price)
+                           const MemoryBackend& backend, Frames& frames, Inbox& inbox,
+                           PrefetchPrice& prefetch_price)
     : loop_(loop),
       workers_(workers),
       memory_(memory),
       reader_(backend.direct),
-      fingerprinter_(fingerprinter),
       frames_(frames),
       inbox_(inbox),
       prefetch_price_(prefetch_price),
@@ -241,8 +240,7 @@ void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& repor
   for (size_t at = 0; at < readable.size(); ++at) {
     const PageCopy& copy = batch.copies[readable[at]];
     Origin origin{copy.version};
-    if (copy.version != Version::none)
-      origin.fingerprint = fingerprinter_.of(ByteView(page_at(at)));
+    if (copy.version != Version::none) origin.fingerprint = fingerprint_of(ByteView(page_at(at)));
     const Need need = batch.needs[readable[at]];
     const bool is_promotable = copy.tier == Tier::pool && need == Need::read;
     reports.emplace_back(Installed{copy.page, need, origin, copy.tier, batch.began, took,

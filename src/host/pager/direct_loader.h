@@ -19,8 +19,7 @@ namespace tierswap {
 class DirectLoader final : public GuestMemory::Observer {
  public:
   DirectLoader(Loop& loop, WorkerScope& workers, GuestMemory& memory, const MemoryBackend& backend,
-               const Fingerprinter& fingerprinter, Frames& frames, Inbox& inbox,
-               PrefetchPrice& prefetch_price);
+               Frames& frames, Inbox& inbox, PrefetchPrice& prefetch_price);
 
   void on_faults(std::span<const Fault> faults, Callback prepare) override;
 
@@ -62,7 +61,6 @@ class DirectLoader final : public GuestMemory::Observer {
   WorkerScope& workers_;
   GuestMemory& memory_;
   DirectReader& reader_;
-  const Fingerprinter& fingerprinter_;
   Frames& frames_;
   Inbox& inbox_;
   PrefetchPrice& prefetch_price_;

@@ -146,7 +146,9 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
       if (version_of(copy.page) == copy.version) copy.contents = stored.at(copy.page).contents;
     }
   }
-  Task<bool> check_pool_copy(PageNo, Version) override { co_return false; }
+  Task<std::optional<PackedPage>> check_pool_copy(PageNo, Version) override {
+    co_return std::nullopt;
+  }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage&) override {
     return is_stored(page) && stored[page].version == version;
   }

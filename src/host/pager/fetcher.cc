@@ -9,15 +9,13 @@
 
 namespace tierswap {
 
-Fetcher::Fetcher(Loop& loop, GuestMemory& memory, const MemoryBackend& backend,
-                 const Fingerprinter& fingerprinter, Frames& frames,
+Fetcher::Fetcher(Loop& loop, GuestMemory& memory, const MemoryBackend& backend, Frames& frames,
                  std::function<void(PageNo)> on_installed)
     : loop_(loop),
       memory_(memory),
       space_(backend.space),
       backpressure_(backend.backpressure),
       metrics_(backend.metrics),
-      fingerprinter_(fingerprinter),
       frames_(frames),
       on_installed_(std::move(on_installed)),
       load_began_(loop) {
@@ -147,7 +145,7 @@ void Fetcher::install(PageNo page) {
   loads_.erase(page);
   --started_;
   Origin origin{read.version};
-  if (read.version != Version::none) origin.fingerprint = fingerprinter_.of(bytes);
+  if (read.version != Version::none) origin.fingerprint = fingerprint_of(bytes);
   frames_.arrive(page, need, origin, took);
   on_installed_(page);
 }

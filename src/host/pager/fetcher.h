@@ -18,8 +18,7 @@ namespace tierswap {
 class Fetcher {
  public:
   // `on_installed` is called for each page, once it is resident.
-  Fetcher(Loop& loop, GuestMemory& memory, const MemoryBackend& backend,
-          const Fingerprinter& fingerprinter, Frames& frames,
+  Fetcher(Loop& loop, GuestMemory& memory, const MemoryBackend& backend, Frames& frames,
           std::function<void(PageNo)> on_installed);
 
   // For a fetching page. It may be called again when a fault comes for a page being prefetched.
@@ -55,7 +54,6 @@ class Fetcher {
   SwapSpace& space_;
   const Backpressure& backpressure_;
   const FrontEndMetrics metrics_;
-  const Fingerprinter& fingerprinter_;
   Frames& frames_;
   std::function<void(PageNo)> on_installed_;
 

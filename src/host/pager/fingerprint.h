@@ -1,29 +1,19 @@
-// Tells whether a page still holds what was installed, so that a clean page need not be
-// write-protected to detect its first store.
-//
-// A fingerprint is a GMAC tag under a key that never leaves the daemon, and no fingerprint leaves
-// it either: two different pages match with a chance of 2^-120, whoever chose them. Any thread may
-// use a Fingerprinter.
+// Tells whether a page may still hold what was installed, so that a clean page need not be
+// write-protected to detect its first store. It is only a hint, which spares a changed page the
+// read of its stored copy: a victim whose fingerprint matches is compared with that copy.
 #pragma once
 
 #include <array>
+#include <bit>
 
-#include "base/units.h"
+#include "format/checksum.h"
 
 namespace tierswap {
 
-using Fingerprint = std::array<uint8_t, 16>;
+using Fingerprint = std::array<uint8_t, 4>;
 
-class Fingerprinter {
- public:
-  using Key = std::array<uint64_t, 4>;
-
-  explicit Fingerprinter(Key key) : key_(key) {}
-
-  Fingerprint of(ByteView page) const;
-
- private:
-  Key key_;
-};
+inline Fingerprint fingerprint_of(ByteView page) {
+  return std::bit_cast<Fingerprint>(static_cast<uint32_t>(checksum(page)));
+}
 
 }  // namespace tierswap

@@ -6,9 +6,8 @@ namespace tierswap {
 namespace {
 
 Fingerprint xor_with(Fingerprint fingerprint, Version version) {
-  auto words = std::bit_cast<std::array<uint64_t, 2>>(fingerprint);
-  words[0] ^= std::to_underlying(version);
-  return std::bit_cast<Fingerprint>(words);
+  return std::bit_cast<Fingerprint>(std::bit_cast<uint32_t>(fingerprint) ^
+                                    static_cast<uint32_t>(version));
 }
 
 }  // namespace

@@ -2,8 +2,7 @@
 // the pager's Frames, and only the loop may use it.
 //
 // Only the fingerprint is kept, with the version XORed into it, since the index has the version
-// too. If the index has come to hold another, the fingerprint comes out wrong. It then matches the
-// page with the same chance as any other value, 2^-120, so the page counts as changed.
+// too. If the index has come to hold another, the fingerprint comes out wrong.
 #pragma once
 
 #include <vector>

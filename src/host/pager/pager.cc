@@ -25,7 +25,6 @@ class Pager::Parts {
       : loop_(loop),
         backend_(backend),
         memory_(memory),
-        fingerprinter_({loop.random(), loop.random(), loop.random(), loop.random()}),
         owned_frames_(deleted_on_worker(
             loop, std::make_unique<Frames>(memory, backend.cache, backend.backpressure,
                                            backend.policy.make_resident_set(memory.pages()), 0))),
@@ -234,7 +233,6 @@ class Pager::Parts {
   Loop& loop_;
   MemoryBackend backend_;
   GuestMemory& memory_;
-  const Fingerprinter fingerprinter_;
   DeletedOnWorker<Frames> owned_frames_;
   Frames& frames_ = *owned_frames_;
   // It runs once the parts below it have been destroyed.
@@ -247,15 +245,13 @@ class Pager::Parts {
   PrefetchPrice prefetch_price_;
   WorkerScope workers_{loop_};
   Inbox inbox_{loop_, workers_, [this](auto reports) { on_reports(reports); }};
-  DirectLoader direct_{loop_,          workers_, memory_, backend_,
-                       fingerprinter_, frames_,  inbox_,  prefetch_price_};
-  Fetcher fetcher_{loop_,          memory_, backend_,
-                   fingerprinter_, frames_, [this](PageNo page) { on_fetched(page); }};
+  DirectLoader direct_{loop_, workers_, memory_, backend_, frames_, inbox_, prefetch_price_};
+  Fetcher fetcher_{loop_, memory_, backend_, frames_, [this](PageNo page) { on_fetched(page); }};
   AccessTracker tracker_{loop_, workers_, memory_, frames_, prefetch_price_};
   Collapser collapser_{loop_, workers_, memory_, frames_, backend_.backpressure};
   StaleCopyCollector collector_{loop_, memory_, backend_.space, backend_.backpressure, frames_};
-  Evictor evictor_{loop_,          workers_, memory_,    backend_,
-                   fingerprinter_, frames_,  collector_, [this] { on_frames_changed(); }};
+  Evictor evictor_{
+      loop_, workers_, memory_, backend_, frames_, collector_, [this] { on_frames_changed(); }};
   std::optional<LimitKeeper> limit_keeper_;
   Scope tasks_;
 };

@@ -67,7 +67,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   void check_local_copies(std::span<PageCopy> copies) override {
     reader_.check_local(state_, copies);
   }
-  Task<bool> check_pool_copy(PageNo page, Version version) override {
+  Task<std::optional<PackedPage>> check_pool_copy(PageNo page, Version version) override {
     return reader_.check_pool(state_, page, version);
   }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;

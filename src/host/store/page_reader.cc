@@ -153,10 +153,12 @@ void PageReader::check_local(const VmState& vm, std::span<PageCopy> copies) cons
   open_all(vm, copies, reads);
 }
 
-Task<bool> PageReader::check_pool(VmState& vm, PageNo page, Version version) {
+Task<std::optional<PackedPage>> PageReader::check_pool(VmState& vm, PageNo page, Version version) {
   const PageEntry entry = vm.table.get(page);
-  co_return entry.version == version&& entry.location.in_pool() &&
-      pool_.is_reachable(entry.location) && co_await read_pool(vm, page, entry, Purpose::check);
+  if (entry.version != version || !entry.location.in_pool() || !pool_.is_reachable(entry.location))
+    co_return std::nullopt;
+  Result<PackedPage> contents = co_await read_pool(vm, page, entry, Purpose::check);
+  co_return contents ? std::optional(std::move(*contents)) : std::nullopt;
 }
 
 bool PageReader::is_readable(const VmState& vm, PageNo page) const {

@@ -41,7 +41,7 @@ class PageReader {
   // These two implement SwapCache's checks. They pass over the DRAM tier and the kernels' caches,
   // which are not durable.
   void check_local(const VmState& vm, std::span<PageCopy> copies) const;
-  Task<bool> check_pool(VmState& vm, PageNo page, Version version);
+  Task<std::optional<PackedPage>> check_pool(VmState& vm, PageNo page, Version version);
 
   // Whether a fetch would not have to wait for an unreachable pool. Any thread may ask.
   bool is_readable(const VmState& vm, PageNo page) const;

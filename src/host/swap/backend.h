@@ -96,8 +96,8 @@ class SwapCache {
   // Any thread may call the first. It gives contents to each copy that names a page and its version
   // and has a good record on local NVM.
   virtual void check_local_copies(std::span<PageCopy> copies) = 0;
-  // Whether a pool node promptly sends a good record of that version.
-  virtual Task<bool> check_pool_copy(PageNo page, Version version) = 0;
+  // The contents of that version, if a pool node promptly sends a good record of it.
+  virtual Task<std::optional<PackedPage>> check_pool_copy(PageNo page, Version version) = 0;
   // Swaps out a page that still equals `version` and has just been checked, without a write.
   // Returns false if that copy has been dropped or may have been lost, and a real swap-out is
   // needed.

@@ -9,8 +9,8 @@
 namespace tierswap {
 
 Evictor::Evictor(Loop& loop, WorkerScope& workers, GuestMemory& memory,
-                 const MemoryBackend& backend, const Fingerprinter& fingerprinter, Frames& frames,
-                 StaleCopyCollector& collector, std::function<void()> on_frames_changed)
+                 const MemoryBackend& backend, Frames& frames, StaleCopyCollector& collector,
+                 std::function<void()> on_frames_changed)
     : loop_(loop),
       writer_(backend.batches),
       cache_(backend.cache),
@@ -18,7 +18,6 @@ Evictor::Evictor(Loop& loop, WorkerScope& workers, GuestMemory& memory,
       swap_out_latency_(backend.metrics.swap_out_latency),
       workers_(workers),
       memory_(memory),
-      fingerprinter_(fingerprinter),
       frames_(frames),
       collector_(collector),
       on_frames_changed_(std::move(on_frames_changed)),
@@ -110,15 +109,15 @@ void Evictor::check_local_copies(std::span<Victim> victims) const {
   for (const Victim& victim : unchanged) copies.push_back({victim.page, victim.origin.version});
   cache_.check_local_copies(copies);
   for (auto copy = copies.begin(); Victim & victim : unchanged)
-    victim.has_good_copy = copy++->contents.has_value();
+    victim.compare_with(copy++->contents);
 }
 
 Task<> Evictor::check_pool_copies(std::span<Victim> victims) {
-  std::vector<Task<bool>> checks;
+  std::vector<Task<std::optional<PackedPage>>> checks;
   for (const Victim& victim : victims)
     checks.push_back(cache_.check_pool_copy(victim.page, victim.origin.version));
-  const std::vector<bool> are_good = co_await gather(std::move(checks));
-  for (size_t i = 0; i < victims.size(); ++i) victims[i].has_good_copy = are_good[i];
+  const auto copies = co_await gather(std::move(checks));
+  for (size_t i = 0; i < victims.size(); ++i) victims[i].compare_with(copies[i]);
 }
 
 // Ends each eviction, or starts its write.
@@ -130,7 +129,7 @@ void Evictor::settle(std::span<Victim> victims, Time chosen) {
     spare_credit_ = std::min(spare_credit_ + (was_spared ? -1 : tuning::kSparesPerEviction),
                              tuning::kMaxSpareCredit);
     if (try_settle_without_write(victim)) continue;
-    if (victim.outcome == Victim::Outcome::unchanged) {  // Its stored copy may be bad or gone.
+    if (victim.outcome == Victim::Outcome::unchanged) {  // Its stored copy differs or is gone.
       victim.sealed = writer_.seal(victim.page, std::move(victim.sealed.contents), loop_.random());
     }
     (backpressure_.is_in_pool(victim.page) ? in_pool : local).push_back(std::move(victim.sealed));
@@ -182,7 +181,7 @@ void Evictor::take_snapshot(Victim& victim, ByteView bytes, uint32_t salt) const
   if (contents.is_zero()) {
     victim.outcome = Victim::Outcome::zeros;
   } else if (victim.origin.version != Version::none &&
-             victim.origin.fingerprint == fingerprinter_.of(bytes)) {
+             victim.origin.fingerprint == fingerprint_of(bytes)) {
     victim.outcome = Victim::Outcome::unchanged;
     victim.sealed.contents = std::move(contents);
   } else {

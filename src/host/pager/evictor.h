@@ -21,8 +21,7 @@ namespace tierswap {
 class Evictor {
  public:
   Evictor(Loop& loop, WorkerScope& workers, GuestMemory& memory, const MemoryBackend& backend,
-          const Fingerprinter& fingerprinter, Frames& frames, StaleCopyCollector& collector,
-          std::function<void()> on_frames_changed);
+          Frames& frames, StaleCopyCollector& collector, std::function<void()> on_frames_changed);
 
   void start();
   void on_frame_taken(Time when) { throttle_.on_frame_taken(when); }
@@ -51,7 +50,11 @@ class Evictor {
     // The rest is its snapshot. A touched page has been used since it was last scanned, and stays.
     Outcome outcome = Outcome::touched;
     SealedPage sealed;           // An unchanged page has only its contents here.
-    bool has_good_copy = false;  // Of an unchanged page: its stored copy has just read right.
+    bool has_good_copy = false;  // Of such a page: its stored copy has just read as those.
+
+    void compare_with(const std::optional<PackedPage>& copy) {
+      has_good_copy = copy && unpack_alike(*copy, sealed.contents);
+    }
   };
   // A swap-out of several pages, which can be cancelled as a whole.
   struct Write {
@@ -85,7 +88,6 @@ class Evictor {
   Histogram& swap_out_latency_;
   WorkerScope& workers_;
   GuestMemory& memory_;
-  const Fingerprinter& fingerprinter_;
   Frames& frames_;
   StaleCopyCollector& collector_;
   std::function<void()> on_frames_changed_;

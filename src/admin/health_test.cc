@@ -179,11 +179,23 @@ TEST_F(HealthTest, AFullHostWhoseReadsFailIsToldToCheckItsDisk) {
 }
 
 TEST_F(HealthTest, StalledGuestsAreUnhealthyAndNameWhatIsShort) {
-  shard.add_vms()->set_stall_cause(pb::LOCAL_NVM);
+  shard.add_vms()->set_stall_cause(pb::POOL_SPEED);
   EXPECT_THAT(codes(), ElementsAre("STALLED"));
-  EXPECT_THAT(find_problems(view)[0].detail, testing::HasSubstr("short of local NVM"));
+  EXPECT_THAT(find_problems(view)[0].detail, testing::HasSubstr("short of pool speed"));
   EXPECT_FALSE(healthy());
   EXPECT_THAT(not_ready(view), IsEmpty());
+}
+
+TEST_F(HealthTest, EachThrashingGuestIsNamedAndLeavesTheClusterHealthy) {
+  for (const auto& [name, cause] : {std::pair{"one", pb::MEMORY}, {"two", pb::LOCAL_NVM}}) {
+    pb::VmStatus& vm = *shard.add_vms();
+    vm.mutable_spec()->set_name(name);
+    vm.set_stall_cause(cause);
+  }
+  EXPECT_THAT(codes(), ElementsAre("THRASHING", "THRASHING"));
+  EXPECT_THAT(find_problems(view)[0].detail, testing::StartsWith("one "));
+  EXPECT_THAT(find_problems(view)[1].detail, testing::MatchesRegex("two .* are in the pool"));
+  EXPECT_TRUE(healthy());
 }
 
 TEST_F(HealthTest, APoolNodeIsNotReadyUntilItHasHeardItsPeers) {

@@ -144,9 +144,10 @@ class Watching(OperatorTest):
         guest.path = path
         self.cluster.wait_healthy()
 
-    def test_a_guest_that_keeps_waiting_makes_the_cluster_unhealthy_until_it_stops(self):
+    def test_a_thrashing_guest_is_named_apart_from_the_clusters_health_until_it_stops(self):
         self.cluster.add_vm("cramped", "64MiB", host=1)
         self.addCleanup(self.cluster.command, "vm", "rm", "cramped")
+        self.cluster.command("vm", "set", "cramped", "--swap-rate=1MiB")  # Even a busy machine serves it faster than that.
         guest = MemoryGuest(self.cluster.vm("cramped")["memory_socket"], 16384, 128)
         self.addCleanup(guest.close)
         has_been_seen = threading.Event()
@@ -162,16 +163,19 @@ class Watching(OperatorTest):
         def raw_status():
             return json.loads(self.cluster.command("status", "--json").stdout)
 
-        status = wait_until(lambda: not (it := raw_status())["healthy"] and it, self.cluster.logs)
-        self.assertEqual([problem["code"] for problem in status["problems"] if problem["critical"]], ["STALLED"])
-        self.assertRegex(status["problems"][0]["detail"], "short of (memory|host speed), such as cramped")
+        def thrashing(status):
+            return [problem["detail"].split()[0] for problem in status["problems"] if problem["code"] == "THRASHING"]
+
+        status = wait_until(lambda: thrashing(it := raw_status()) and it, self.cluster.logs)
+        self.assertEqual(thrashing(status), ["cramped"])
+        self.assertTrue(status["healthy"], status["problems"])
 
         def metrics():
             return fetch(self.cluster.nodes["host/1"]["metrics"], "/metrics")[1]
 
-        wait_until(lambda: re.search(r'\ntierswap_stalled_vms{\S*resource="(memory|host_speed)"\S* 1\n', metrics()), metrics)
+        wait_until(lambda: re.search(r'\ntierswap_stalled_vms{\S*resource="memory"\S* 1\n', metrics()), metrics)
         has_been_seen.set()
-        wait_until(lambda: raw_status()["healthy"], self.cluster.logs)
+        wait_until(lambda: not thrashing(raw_status()), self.cluster.logs)
 
     def test_disk_settings_name_the_vms_socket(self):
         path = self.cluster.vm("busy")["uri"].split("socket=")[1]

@@ -59,14 +59,33 @@ groups:
           summary: "A guest of {{ $labels.instance }} waits for a damaged page. See PAGE_UNREADABLE."
 
       - alert: TierswapGuestsStalled
-        expr: max_over_time(tierswap_stalled_vms[1m]) > 0
+        expr: max_over_time(tierswap_stalled_vms{resource!~"memory|local_nvm"}[1m]) > 0
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "Guests of {{ $labels.instance }} keep waiting for lack of {{ $labels.resource }}. See STALLED."
 
+      # Only a host with `vm_metrics` names the VM.
+      - alert: TierswapVmThrashing
+        expr: >
+          max_over_time(tierswap_vm_thrashing[1m]) > 0
+          or on (instance) max by (instance) (max_over_time(tierswap_stalled_vms{resource=~"memory|local_nvm"}[1m])) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ or $labels.vm "A VM that `tierswap status` names" }} thrashes on {{ $labels.instance }}. See THRASHING.'
+
+      - alert: TierswapWriteBudgetSpent
+        expr: max_over_time(tierswap_throttled_vms{limit="write_budget"}[1m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} slows its heaviest writers. See WRITE_BUDGET_SPENT."
+
       - alert: TierswapMeanStall
-        expr: rate(tierswap_wait_seconds_total[5m]) / tierswap_vms > 0.05
+        expr: >
+          rate(tierswap_wait_seconds_total[5m]) / tierswap_vms > 0.05
+          unless on (instance) sum by (instance) (max_over_time(tierswap_stalled_vms{resource="memory"}[5m])) == 1
         for: 5m
         labels: {severity: page}
         annotations:

@@ -26,6 +26,7 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
             *this,
             vm_.memory.budget,
             vm_.memory.window,
+            vm_.memory.throttle,
             vm_.memory.policy,
             vm_.memory.metrics};
   }

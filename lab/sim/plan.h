@@ -22,6 +22,7 @@ struct Plan {
   double overbook = 1;               // Above 1 the pool can run out.
   bool first_host_overbooks = true;  // Otherwise only the others do.
   uint64_t promotion_bytes_per_second = 4 * kMiB;
+  uint64_t write_budget_bytes = 0;
   Duration repair_after = 10s;
   Duration scrub_interval = 60s;
   uint32_t catalog_part_segments = kSegmentsPerCatalogPart;

@@ -108,6 +108,12 @@ constexpr ProblemKind kPagesLost{
     "swap disks as the runbook says, and start them again."};
 constexpr ProblemKind kCorruption{"CORRUPTION",
                                   "Check the node's media, and replace them if the count grows."};
+constexpr ProblemKind kThrashing{
+    "THRASHING",
+    "Give it more memory with `tierswap vm set --resident`, or limit it with `--swap-rate`."};
+constexpr ProblemKind kWriteBudgetSpent{
+    "WRITE_BUDGET_SPENT",
+    "Give those VMs more memory, or move one away, or raise the host's `write_budget`."};
 constexpr ProblemKind kStalling{"STALLING",
                                 "Fix any other problem first; then give those guests more memory."};
 constexpr ProblemKind kWear{"WEAR", "Give the host more NVM, or its busiest guests more memory."};
@@ -122,9 +128,7 @@ struct StallAdvice {
   const char* remedy;
 };
 
-constexpr std::array<StallAdvice, 5> kStallCauses{{
-    {pb::MEMORY, "memory", "see `tierswap vm set --resident`"},
-    {pb::LOCAL_NVM, "local NVM", "pages that they use are in the pool"},
+constexpr std::array<StallAdvice, 3> kStallCauses{{
     {pb::FREE_SPACE, "free space", "the pool is full, or takes pages too slowly"},
     {pb::HOST_SPEED, "host speed", "its disk or its cores are too busy"},
     {pb::POOL_SPEED, "pool speed", "the pool's disks, cores or links are too busy"},
@@ -264,6 +268,26 @@ class ProblemFinder {
                     vm.spec().name());
   }
 
+  void report_thrashing(const pb::VmStatus& vm) {
+    std::string detail =
+        fmt::format("{} uses more memory than it has, and waited for {:.0f}% of the last minute",
+                    vm.spec().name(), 100 * recent_stall(vm));
+    if (vm.stall_cause() == pb::LOCAL_NVM) detail += "; pages that it uses are in the pool";
+    if (vm.throttled_by() == pb::SWAP_RATE)
+      detail += fmt::format("; it is held to {}/s", format_size(vm.spec().swap_rate_bytes()));
+    report(kThrashing, std::move(detail));
+  }
+
+  void examine_write_budget(const pb::ShardStatus& shard) {
+    std::vector<std::string> slowed;
+    for (const pb::VmStatus& vm : shard.vms()) {
+      if (vm.throttled_by() == pb::WRITE_BUDGET) slowed.push_back(vm.spec().name());
+    }
+    if (slowed.empty()) return;
+    report(kWriteBudgetSpent, fmt::format("slows {}, to keep to {} a day", fmt::join(slowed, ", "),
+                                          format_size(shard.write_budget_bytes())));
+  }
+
   void examine_guests(const pb::ShardStatus& shard) {
     report_blocked(shard, pb::QUOTA, kOutOfQuota);
     report_blocked(shard, pb::ROOM,
@@ -272,7 +296,9 @@ class ProblemFinder {
     for (const pb::VmStatus& vm : shard.vms()) {
       if (vm.cut_off()) report(kGuestCutOff, vm.spec().name() + " is not attached to the daemon");
       if (vm.memory().has_unreadable_page()) report_unreadable(vm);
+      if (is_thrashing(vm)) report_thrashing(vm);
     }
+    examine_write_budget(shard);
     for (const auto& [cause, resource, remedy] : kStallCauses) {
       const auto first = std::ranges::find(shard.vms(), cause, &pb::VmStatus::stall_cause);
       if (first == shard.vms().end()) continue;

@@ -24,6 +24,10 @@ double recent_stall(const pb::VmStatus& vm) {
   return std::min(1.0, seconds(Duration(vm.recent_wait_ns())) / seconds(kStallWindow));
 }
 
+bool is_thrashing(const pb::VmStatus& vm) {
+  return vm.stall_cause() == pb::MEMORY || vm.stall_cause() == pb::LOCAL_NVM;
+}
+
 namespace api {
 namespace {
 
@@ -53,6 +57,11 @@ HttpAnswer error_answer(const ErrorKind& kind, const std::string& message) {
   return answer(kind.status, {{"error", kind.name}, {"message", message}});
 }
 
+const char* throttle_name(pb::Throttle throttle) {
+  if (throttle == pb::NOT_THROTTLED) return "";
+  return throttle == pb::SWAP_RATE ? "swap_rate" : "write_budget";
+}
+
 std::string text_in(const Json& object, const char* field) {
   return object.contains(field) && object[field].is_string() ? object[field].get<std::string>()
                                                              : "";
@@ -77,6 +86,9 @@ Json vm_json(const pb::VmStatus& vm) {
           {"stall", recent_stall(vm)},
           {"size_bytes", vm.spec().size_bytes()},
           {"quota_bytes", vm.spec().quota_bytes()},
+          {"swap_rate_bytes", vm.spec().swap_rate_bytes()},
+          {"throttled_by", throttle_name(vm.throttled_by())},
+          {"thrashing", is_thrashing(vm)},
           {"resident_limit_bytes", vm.resident_limit_bytes()},
           {"resident_min_bytes", vm.memory().minimum_bytes()},
           {"resident_max_bytes", vm.memory().maximum_bytes()},
@@ -123,6 +135,7 @@ Json host_json(uint32_t id, const pb::HostStatus& host) {
           {"quota_bytes", quota_bytes},
           {"used_bytes", used_pages * kPageSize},
           {"room_bytes", host.room_bytes()},
+          {"write_budget_bytes", shard.write_budget_bytes()},
           {"memory_entitled_bytes", shard.memory().entitled_bytes()},
           {"memory_cap_bytes", shard.memory().cap_bytes()},
           {"memory_budget_bytes", shard.memory().budget_bytes()},

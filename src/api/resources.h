@@ -16,6 +16,8 @@ std::string nbd_uri(const std::string& vm, const std::string& socket);
 
 // The share of the last minute that the guest was seen waiting.
 double recent_stall(const pb::VmStatus& vm);
+// Whether the guest is stalled by its own demand for pages, and not by a fault of the cluster.
+bool is_thrashing(const pb::VmStatus& vm);
 
 namespace api {
 

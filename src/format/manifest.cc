@@ -61,6 +61,7 @@ void merge_vms(const pb::Manifest& manifest, std::vector<pb::VmSpec>& listed) {
     if (vm.is_memory()) known->set_is_memory(true);
     if (decode(vm.quota_change()) <= decode(known->quota_change())) continue;
     known->set_quota_bytes(vm.quota_bytes());
+    known->set_swap_rate_bytes(vm.swap_rate_bytes());
     *known->mutable_quota_change() = vm.quota_change();
   }
 }

@@ -15,7 +15,7 @@
 namespace tierswap {
 
 // A pool node keeps each manifest in its journal. The VMs may take all of it but 4 KiB, which is
-// enough for 1,400 with the longest names.
+// enough for 1,350 with the longest names.
 inline constexpr size_t kMaxManifestBytes = 256 * kKiB;
 inline constexpr size_t kMaxManifestVmBytes = kMaxManifestBytes - 4 * kKiB;
 inline constexpr size_t kManifestSealBytes = 128;  // An upper bound on what sealing adds.
@@ -23,7 +23,7 @@ inline constexpr size_t kManifestSealBytes = 128;  // An upper bound on what sea
 // any other, and whoever knows it must assume that every machine has run the host.
 inline constexpr MachineId kUnlistedMachines{0x756e6c6973746564};
 // An upper bound.
-inline size_t manifest_bytes(const pb::VmSpec& vm) { return 116 + vm.name().size(); }
+inline size_t manifest_bytes(const pb::VmSpec& vm) { return 125 + vm.name().size(); }
 
 pb::SealedManifest seal_manifest(ByteView host_secret, OwnerId owner, Serial number,
                                  const pb::Manifest& manifest);

@@ -33,6 +33,7 @@ TEST(Manifest, AVmTakesNoMoreThanItsBound) {
   vm.set_size_bytes(uint64_t{1} << 48);
   vm.set_quota_bytes(uint64_t{1} << 48);
   vm.set_is_memory(true);
+  vm.set_swap_rate_bytes(uint64_t{1} << 48);
   vm.mutable_admission()->set_epoch(UINT64_MAX);
   vm.mutable_admission()->set_count(UINT32_MAX);
   *vm.mutable_quota_change() = vm.admission();

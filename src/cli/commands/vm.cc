@@ -20,6 +20,8 @@ struct Options {
   uint64_t minimum_bytes = 0;
   uint64_t maximum_bytes = 0;
   double weight = 0;
+  uint64_t swap_rate_bytes = 0;
+  bool sets_swap_rate = false;
   uint64_t id = 0;
   bool force = false;
   bool no_wait = false;
@@ -60,9 +62,11 @@ Result<> set(Admin& admin, const Options& options) {
   limits.set_minimum_bytes(options.minimum_bytes);
   limits.set_maximum_bytes(options.maximum_bytes);
   limits.set_weight(options.weight);
+  if (options.sets_swap_rate) limits.set_swap_rate_bytes(options.swap_rate_bytes);
   if (limits.ByteSizeLong() == 0) {
-    return fail(Code::invalid,
-                "say what to change, with --quota, --resident, --min, --max or --weight");
+    return fail(
+        Code::invalid,
+        "say what to change, with --quota, --swap-rate, --resident, --min, --max or --weight");
   }
   limits.set_name(options.vm.name);
   limits.set_id(options.id);
@@ -129,6 +133,10 @@ Result<> describe(Admin& admin, const PlacedVm& vm, bool as_json) {
   print_map(*map, status.spec().size_bytes());
   fmt::print("\nswap disk  {}\nmemory     {}\n",
              nbd_uri(status.spec().name(), status.sockets().nbd()), status.sockets().memory());
+  if (const uint64_t rate = status.spec().swap_rate_bytes(); rate > 0) {
+    fmt::print("swap rate  at most {}/s{}\n", format_size(rate),
+               status.throttled_by() == pb::SWAP_RATE ? ", which delays it now" : "");
+  }
   if (status.resident_limit_bytes() == 0) return {};
   const pb::GuestMemoryStatus& memory = status.memory();
   fmt::print("resident   {} now, with a working set of {}\n", format_size(memory.held_bytes()),
@@ -220,6 +228,13 @@ const Command kVm([](CLI::App& program) {
   add_size_option(setting, "--quota", options->vm.quota_bytes,
                   "The most that it may have swapped out")
       ->check(not_zero);
+  add_size_option(setting, "--swap-rate", options->swap_rate_bytes,
+                  "The most that it may swap out in a second. 0 lifts the limit")
+      ->transform([](std::string rate) {
+        if (rate.ends_with("/s")) rate.resize(rate.size() - 2);
+        return rate;
+      })
+      ->each([options](const std::string&) { options->sets_swap_rate = true; });
   add_size_option(setting, "--resident", options->resident_bytes,
                   "The host memory that its paged guest can always claim. This and the next three "
                   "last as long as the guest")

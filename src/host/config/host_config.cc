@@ -41,6 +41,9 @@ Settings settings_of(HostConfig& config) {
               "The guests' mean stall, from 0 to 1, for which spare memory is estimated."},
              {"overbook", &config.overbook,
               "Quotas may add up to this many times the space behind them."},
+             {"write_budget", &config.write_budget,
+              "What may be written to NVM in a day. Beyond it, the heaviest writers are slowed. 0: "
+              "no limit."},
              {"index_memory", &config.index_memory,
               "The most memory that VMs' page tables and pagers may be promised. 0: a quarter of "
               "`nvm`, and 256MiB."},
@@ -68,6 +71,8 @@ Result<> check(const HostConfig& config) {
   if (config.threads > kMaxThreads)
     return fail(Code::invalid, fmt::format("`threads` must be at most {}", kMaxThreads));
   if (config.nvm > kMaxNvmBytes) return fail(Code::invalid, "`nvm` must be at most 16TiB");
+  if (config.write_budget != 0 && config.write_budget < kGiB)
+    return fail(Code::invalid, "`write_budget` is for a whole day, and must be 0 or at least 1GiB");
   if (!(config.overbook >= 1)) return fail(Code::invalid, "`overbook` must be 1 or more");
   if (!(config.overcommit >= 1)) return fail(Code::invalid, "`overcommit` must be 1 or more");
   if (!(config.stall_target > 0 && config.stall_target < 1)) {

@@ -236,6 +236,8 @@ Task<Result<Json>> HostApi::set_vm(std::string name, Arguments arguments) {
   limits.set_minimum_bytes(arguments.bytes("resident_min_bytes"));
   limits.set_maximum_bytes(arguments.bytes("resident_max_bytes"));
   limits.set_weight(arguments.number("weight"));
+  if (const auto rate = arguments.bytes_or_zero("swap_rate_bytes"))
+    limits.set_swap_rate_bytes(*rate);
   const RequestTime sent = arguments.sent();
   if (const Result<> valid = arguments.check(); !valid) co_return fail(valid);
   const Result<pb::Reply> reply = co_await control_.change(request, sent);

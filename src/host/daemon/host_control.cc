@@ -14,6 +14,10 @@
 namespace tierswap {
 namespace {
 
+// At a lower rate, the writes that a swap disk has in flight could outlast its guest's timeouts.
+constexpr uint64_t kMinSwapRateBytes = kMiB;
+constexpr uint64_t kMaxSwapRateBytes = 1024 * kGiB;
+
 NumberFile memory_cap_file(const HostConfig& config) {
   return NumberFile(config.runtime / "memory-cap");
 }
@@ -184,6 +188,12 @@ Task<Result<pb::Reply>> HostControl::set_vm(pb::VmLimits limits, pb::HostStatus 
                                             std::optional<RequestTime> sent) {
   const Result<pb::VmStatus> found = locate(now, limits.name(), limits.id());
   if (!found) co_return fail(found);
+  if (const uint64_t rate = limits.swap_rate_bytes();
+      rate != 0 && (rate < kMinSwapRateBytes || rate > kMaxSwapRateBytes)) {
+    co_return fail(Code::invalid,
+                   fmt::format("a swap rate must be from {} to {} a second, or 0 for no limit",
+                               format_size(kMinSwapRateBytes), format_size(kMaxSwapRateBytes)));
+  }
   if (const Result<> in_order = take_turn(limits.name(), sent); !in_order) co_return fail(in_order);
   if (limits.quota_bytes() == 0) limits.set_quota_bytes(found->spec().quota_bytes());
   const Result<> set = co_await shard_.set_vm(std::move(limits));

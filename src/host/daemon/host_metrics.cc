@@ -1,5 +1,6 @@
 #include "host/daemon/host_metrics.h"
 
+#include "api/resources.h"
 #include "base/limits.h"
 
 namespace tierswap {
@@ -31,6 +32,8 @@ void add_vm(MetricSet& metrics, const pb::VmStatus& vm) {
                  vm.memory().held_bytes());
   metrics.number("vm_working_set_bytes", "The same, and the swapped-out pages that are in use.",
                  labels, vm.memory().working_set_bytes());
+  metrics.number("vm_thrashing", "1 while its own demand for pages stalls the guest.", labels,
+                 is_thrashing(vm) ? 1 : 0);
   metrics.number("vm_swap_ins_total", "The VM's swap-ins.", labels, vm.swap_ins());
   metrics.number("vm_swap_outs_total", "The VM's swap-outs.", labels, vm.swap_outs());
   metrics.number("vm_wait_seconds_total", "Time that the guest was seen waiting.", labels,
@@ -77,6 +80,8 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
                  shard.corrupt_reads());
   metrics.number("nvm_written_bytes_total", "Bytes written to this node's NVM.", labels,
                  shard.nvm_written_bytes());
+  metrics.number("write_budget_bytes", "What may be written to it in a day, or 0.", labels,
+                 shard.write_budget_bytes());
   metrics.number("pingpong_bytes_total", "Bytes moved back to a tier that they had just left.",
                  labels, shard.pingpong_bytes());
   metrics.number("index_bytes", "Memory for page tables and heat.", labels, shard.index_bytes());
@@ -98,6 +103,12 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
     metrics.number("blocked_vms", "VMs that were just refused, or have waited a second, for this.",
                    with(labels, {"resource", resource}),
                    std::ranges::count(shard.vms(), shortage, &pb::VmStatus::shortage));
+  }
+  for (const auto& [limit, throttle] :
+       {std::pair{"swap_rate", pb::SWAP_RATE}, {"write_budget", pb::WRITE_BUDGET}}) {
+    metrics.number("throttled_vms", "VMs whose swap-outs this limit has just delayed.",
+                   with(labels, {"limit", limit}),
+                   std::ranges::count(shard.vms(), throttle, &pb::VmStatus::throttled_by));
   }
   for (const auto& [resource, cause] : {std::pair{"memory", pb::MEMORY},
                                         {"local_nvm", pb::LOCAL_NVM},

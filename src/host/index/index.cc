@@ -131,6 +131,7 @@ void Index::apply(ByteView encoded) {
     VmState* vm = find(VmId{spec.id()});
     if (!vm) continue;
     vm->spec.set_quota_bytes(spec.quota_bytes());
+    vm->spec.set_swap_rate_bytes(spec.swap_rate_bytes());
     if (spec.has_quota_change()) *vm->spec.mutable_quota_change() = spec.quota_change();
   }
   for (const uint64_t id : change.vms_made_memory()) {

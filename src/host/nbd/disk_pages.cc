@@ -83,6 +83,7 @@ Task<Result<>> DiskPages::store(std::vector<SealedPage> pages, Time arrived, OnT
   const bool came_alone = stores_begun_ == stores_ended_;
   const uint64_t number = ++stores_begun_;
   const Deferred end([this] { ++stores_ended_; });
+  co_await backend_.throttle.take(pages.size());
   co_await write_quota_.take(pages.size());
   std::vector<Task<Result<>>> stores;
   for (SealedPage& page : pages) stores.push_back(store_page(page, arrived, on_timeout));

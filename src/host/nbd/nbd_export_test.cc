@@ -87,18 +87,15 @@ struct MapSpace final : SwapSpace, DirectReader, BatchWriter, ReadHints {
   }
 
   DiskBackend backend() {
-    return {*this,
-            *this,
-            *this,
-            *this,
-            lease,
-            *naive,
-            {swap_out_latency, prefetches, guest_wait, stall}};
+    return {*this, *this,   *this,  *this,
+            lease, account, *naive, {swap_out_latency, prefetches, guest_wait, stall}};
   }
 
   Loop& loop;
   Lease lease{loop};
   pb::VmSpec vm;
+  SwapThrottle throttle{loop};
+  SwapThrottle::Account account{throttle, vm};
   std::unique_ptr<Policy> naive = make_policy("naive");
   std::map<PageNo, PackedPage> pages;
   std::set<PageNo> changing, held, lost, unreachable;

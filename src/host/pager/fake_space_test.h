@@ -154,9 +154,9 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   }
 
   MemoryBackend backend() {
-    return {*this,  *this,      *this,
-            *this,  *this,      budget_,
-            window, *placement, {swap_out_latency_, prefetches, guest_wait_, stall}};
+    return {
+        *this,   *this,  *this,    *this,      *this,
+        budget_, window, account_, *placement, {swap_out_latency_, prefetches, guest_wait_, stall}};
   }
 
   pb::VmSpec vm;
@@ -184,6 +184,8 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   uint64_t guest_ = 1;
   std::atomic<uint64_t> last_version_ = 0;
   MemoryBudget budget_{loop_, Sharing::none};
+  SwapThrottle throttle_{loop_};
+  SwapThrottle::Account account_{throttle_, vm};
   Histogram swap_out_latency_;
   Duration guest_wait_{};
   std::set<PageNo> unreachable_;

@@ -10,6 +10,7 @@ LimitKeeper::LimitKeeper(const MemoryBackend& backend, GuestMemory& memory, Fram
                          std::function<void()> on_changed)
     : space_(backend.space),
       sharing_(backend.budget.sharing()),
+      account_(backend.throttle),
       memory_(memory),
       frames_(frames),
       evictor_(evictor),
@@ -122,6 +123,7 @@ void LimitKeeper::repay() {
     memory_.note_limit(frames_.limit());
   }
   vacant_at_last_repayment_ = frames_.vacant();
+  account_.set_frames_owed(owed() + std::max<int64_t>(-frames_.vacant(), 0));
 }
 
 }  // namespace tierswap

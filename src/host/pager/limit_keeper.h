@@ -40,6 +40,7 @@ class LimitKeeper final : MemoryBudget::User {
 
   const SwapSpace& space_;
   const Sharing sharing_;
+  SwapThrottle::Account& account_;
   GuestMemory& memory_;
   Frames& frames_;
   const Evictor& evictor_;

@@ -102,8 +102,9 @@ Task<Result<>> Admission::remove(std::string name, bool is_abandoned) {
   return one_at_a_time(remove_now(std::move(name), is_abandoned));
 }
 
-Task<Result<>> Admission::set_quota(std::string name, uint64_t quota_bytes) {
-  return one_at_a_time(set_quota_now(std::move(name), quota_bytes));
+Task<Result<>> Admission::set_quota(std::string name, uint64_t quota_bytes,
+                                    std::optional<uint64_t> swap_rate_bytes) {
+  return one_at_a_time(set_quota_now(std::move(name), quota_bytes, swap_rate_bytes));
 }
 
 Task<Result<>> Admission::one_at_a_time(Task<Result<>> work) {
@@ -262,12 +263,14 @@ Task<> Admission::finish_removal() {
 
 // Only `unreachable` leaves in doubt which quota the registry has. An unchanged quota is written
 // there too, so that an operator can end the doubt either way.
-Task<Result<>> Admission::set_quota_now(std::string name, uint64_t quota_bytes) {
+Task<Result<>> Admission::set_quota_now(std::string name, uint64_t quota_bytes,
+                                        std::optional<uint64_t> swap_rate_bytes) {
   const auto found = vms_.find(name);
   if (found == vms_.end()) co_return no_such_vm(name);
   pb::VmSpec spec = found->second->spec();
   VmState& vm = *index_.find(VmId{spec.id()});
   spec.set_quota_bytes(quota_bytes);
+  if (swap_rate_bytes) spec.set_swap_rate_bytes(*swap_rate_bytes);
   *spec.mutable_quota_change() = encode(Serial{manifest_.epoch(), ++admissions_});
 
   Result<> result = fits(vm, quota_bytes, vm.cached_pages);

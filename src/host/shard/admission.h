@@ -36,7 +36,8 @@ class Admission {
   Task<Result<>> add(pb::VmSpec spec);
   Task<Result<>> remove(std::string name, bool is_abandoned);  // See Shard.
   Task<Result<>> confirm_removals();                           // See Shard.
-  Task<Result<>> set_quota(std::string name, uint64_t quota_bytes);
+  Task<Result<>> set_quota(std::string name, uint64_t quota_bytes,
+                           std::optional<uint64_t> swap_rate_bytes);
   // Brings etcd's records of the VMs up to date, as it does by itself now and then.
   Task<Result<>> sync_now() { return one_at_a_time(sync_registry()); }
 
@@ -48,7 +49,8 @@ class Admission {
   Task<Result<>> one_at_a_time(Task<Result<>> work);
   Task<Result<>> add_now(pb::VmSpec spec);
   Task<Result<>> remove_now(std::string name, bool is_abandoned);
-  Task<Result<>> set_quota_now(std::string name, uint64_t quota_bytes);
+  Task<Result<>> set_quota_now(std::string name, uint64_t quota_bytes,
+                               std::optional<uint64_t> swap_rate_bytes);
   Task<Result<>> fits_after_recovery(const VmState& vm, uint64_t quota_bytes);
   Result<> validate(const pb::VmSpec& spec) const;
   Task<Result<>> reserve(pb::VmSpec spec);

@@ -24,6 +24,7 @@ struct ShardOptions {
   uint64_t memory_budget_bytes = 0;  // What `on_memory_budget` was last told, by an earlier daemon.
   double stall_target = 0.01;        // The mean stall for which spare memory is estimated.
   uint64_t index_memory = 0;  // The most that VMs may be charged. Zero: a default; see capacity.h.
+  uint64_t write_budget_bytes = 0;  // A day. Zero: none.
   std::string policy = kDefaultPolicy;
   double overbook = 1;  // Quotas may add up to this many times the space that backs them.
   uint64_t promotion_bytes_per_second = 4 * kMiB;

@@ -12,7 +12,7 @@ namespace tierswap {
 
 // Versions count on from a random point, so none is reused even if the disk has gone back in time.
 Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
-       PageWriter& writer, Promoter& promoter, SwapStats& stats)
+       PageWriter& writer, Promoter& promoter, SwapThrottle& throttle, SwapStats& stats)
     : loop_(loop),
       state_(state),
       index_writer_(index_writer),
@@ -20,6 +20,7 @@ Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, Pa
       reader_(reader),
       writer_(writer),
       promoter_(promoter),
+      account_(throttle, state.spec),
       stats_(stats),
       last_version_(loop.random() % (kHeldVersionBit - (uint64_t{1} << 56))) {
   if (state.spec.is_memory()) last_version_ |= kMemoryVersionBit;
@@ -31,8 +32,8 @@ Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, Pa
 VmBackends Vm::backends(Policy& policy, MemoryBudget& budget, EvictionWindow& window,
                         Lease& lease) {
   const FrontEndMetrics metrics{stats_.swap_out_latency, stats_.prefetches, waited_, stall_};
-  return {.disk = {*this, *this, *this, *this, lease, policy, metrics},
-          .memory = {*this, *this, *this, *this, *this, budget, window, policy, metrics}};
+  return {.disk = {*this, *this, *this, *this, lease, account_, policy, metrics},
+          .memory = {*this, *this, *this, *this, *this, budget, window, account_, policy, metrics}};
 }
 
 Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
@@ -119,6 +120,7 @@ void Vm::note_swap_in(PageNo page, Need need, Tier from, Duration took) {
   dram_.update_heat(state_, page);
   SwapStats::Reads& reads = stats_.reads(from);
   ++swap_ins_;
+  stall_.on_page_swapped();
   dram_offers_ = std::min(dram_offers_ + tuning::kDramOffersPerSwapIn, tuning::kMaxDramOffers);
   ++reads.swap_ins;
   if (need == Need::prefetch) return;
@@ -166,6 +168,7 @@ Task<Result<size_t>> Vm::swap_out(std::span<const SealedPage> pages, Time deadli
     co_await retry.wait();
   }
   if (!stored) note_refusal(stored.error());
+  account_.on_written(stored.value_or(0));
   // A memory guest waits only for a frame, which its pager counts.
   if (!spec().is_memory() && is_overloaded()) {
     stall_.add(pb::FREE_SPACE, loop_.now() - start, loop_.now());
@@ -198,6 +201,7 @@ bool Vm::swap_out_unchanged(PageNo page, Version version, const PackedPage& cont
 
 void Vm::note_swap_out(PageNo page, const PackedPage& contents, Change change) {
   ++swap_outs_;
+  stall_.on_page_swapped();
   state_.ranking->on_swap_out(state_.table.heat(page), change, loop_.now());
   // Replacing a page of the DRAM tier costs the loop more than storing one does. That is wasted on
   // a VM which only writes, as in a storm, so replacements are earned by swap-ins.
@@ -290,6 +294,15 @@ pb::Shortage Vm::shortage() const {
       writer_.longest_wait_for_room(state_.id()) >= tuning::kBlockedAfter)
     return writer_.can_change_pool_pages() ? pb::ROOM : pb::POOL_ACCESS;
   return was_refused ? pb::QUOTA : pb::NO_SHORTAGE;
+}
+
+pb::StallCause Vm::stall_cause() const {
+  // The meter counts a wait only when it ends.
+  if (index_writer_.persisting_since() <= loop_.now() - tuning::kHungSyncTime)
+    return pb::HOST_SPEED;
+  // To the meter, a throttled guest's waits for frames look like a slow host.
+  const pb::StallCause cause = stall_.verdict(loop_.now());
+  return cause == pb::HOST_SPEED && account_.held_by() != pb::NOT_THROTTLED ? pb::MEMORY : cause;
 }
 
 void Vm::prefetch(PageNo page) {
@@ -483,9 +496,8 @@ pb::VmStatus Vm::status() const {
   status.set_swap_ins(swap_ins_);
   status.set_swap_outs(swap_outs_);
   status.set_shortage(shortage());
-  // The meter counts a wait only when it ends.
-  const bool disk_hangs = index_writer_.persisting_since() <= loop_.now() - tuning::kHungSyncTime;
-  status.set_stall_cause(disk_hangs ? pb::HOST_SPEED : stall_.verdict(loop_.now()));
+  status.set_stall_cause(stall_cause());
+  status.set_throttled_by(account_.held_by());
   status.set_wait_ns(waited_.count());
   status.set_recent_wait_ns(recent_wait_ns_.recent());
   return status;

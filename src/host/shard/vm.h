@@ -16,7 +16,7 @@ namespace tierswap {
 class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCache, Backpressure {
  public:
   Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
-     PageWriter& writer, Promoter& promoter, SwapStats& stats);
+     PageWriter& writer, Promoter& promoter, SwapThrottle& throttle, SwapStats& stats);
 
   const pb::VmSpec& spec() const override { return state_.spec; }
   uint64_t used_pages() const override { return state_.used_pages(); }
@@ -95,6 +95,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   Task<> unmark_resident_pages();
   void note_refusal(const Error& error);
   pb::Shortage shortage() const;
+  pb::StallCause stall_cause() const;
 
   Loop& loop_;
   VmState& state_;
@@ -103,6 +104,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   PageReader& reader_;
   PageWriter& writer_;
   Promoter& promoter_;
+  SwapThrottle::Account account_;
   SwapStats& stats_;
   std::atomic<uint64_t> last_version_;
   std::optional<uint32_t> holder_user_ = state_.holder_user;  // Including what is not committed.

@@ -11,6 +11,7 @@
 #include "host/swap/sealed_page.h"
 #include "host/swap/stall_meter.h"
 #include "host/swap/swap_space.h"
+#include "host/swap/swap_throttle.h"
 #include "io/guest_memory.h"
 
 namespace tierswap {
@@ -137,6 +138,7 @@ struct DiskBackend {
   BatchWriter& batches;
   ReadHints& hints;
   Lease& lease;
+  SwapThrottle::Account& throttle;
   Policy& policy;
   FrontEndMetrics metrics;
 };
@@ -150,6 +152,7 @@ struct MemoryBackend {
   Backpressure& backpressure;
   MemoryBudget& budget;
   EvictionWindow& window;
+  SwapThrottle::Account& throttle;
   Policy& policy;
   FrontEndMetrics metrics;
 };

@@ -23,7 +23,12 @@ pb::StallCause StallMeter::verdict(Time now) const {
   if (std::reduce(present.recent_.begin(), present.recent_.end()) < tuning::kRecentStallShare ||
       present.sustained_ < tuning::kSustainedStallShare)
     return pb::NOT_STALLED;
-  return static_cast<pb::StallCause>(std::ranges::max_element(recent_) - recent_.begin());
+  const auto cause =
+      static_cast<pb::StallCause>(std::ranges::max_element(recent_) - recent_.begin());
+  if (present.recent_pages_ / seconds(tuning::kRecentStallTime) < tuning::kThrashingPagesPerSecond)
+    return cause;
+  if (cause == pb::POOL_SPEED) return pb::LOCAL_NVM;
+  return cause == pb::HOST_SPEED ? pb::MEMORY : cause;
 }
 
 void StallMeter::advance(Time now) {
@@ -31,6 +36,7 @@ void StallMeter::advance(Time now) {
   const double elapsed = seconds(now - std::exchange(updated_, now));
   const double kept = std::exp(-elapsed / seconds(tuning::kRecentStallTime));
   for (double& share : recent_) share *= kept;
+  recent_pages_ *= kept;
   sustained_ *= std::exp(-elapsed / seconds(tuning::kSustainedStallTime));
 }
 

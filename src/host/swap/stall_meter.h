@@ -16,7 +16,9 @@ class StallMeter {
  public:
   // Waits that overlap count for no more than the time that has passed.
   void add(pb::StallCause cause, Duration waited, Time now);
-  // The cause of most of the recent waiting, or NOT_STALLED.
+  void on_page_swapped() { ++recent_pages_; }  // In or out.
+  // The cause of most of the recent waiting, or NOT_STALLED. Speed is not what a guest lacks if it
+  // is served a great many pages.
   pb::StallCause verdict(Time now) const;
 
  private:
@@ -25,6 +27,7 @@ class StallMeter {
   // Moving averages of the share of time spent waiting, as they were at `updated_`.
   std::array<double, pb::StallCause_ARRAYSIZE> recent_{};
   double sustained_ = 0;
+  double recent_pages_ = 0;  // A sum that fades like `recent_`.
   Time updated_;
   Time counted_until_;
 };

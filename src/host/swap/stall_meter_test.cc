@@ -33,5 +33,15 @@ TEST_F(StallMeterTest, NamesThePresentCauseAndForgetsItWithinFiveSeconds) {
   EXPECT_EQ(meter.verdict(now + 5s), pb::NOT_STALLED);
 }
 
+TEST_F(StallMeterTest, BlamesTheHostOnlyIfItServesFewPages) {
+  run(1min, pb::HOST_SPEED, 9ms);
+  EXPECT_EQ(meter.verdict(now), pb::HOST_SPEED);
+  for (int step = 0; step < 500; ++step) {
+    for (int page = 0; page < 30; ++page) meter.on_page_swapped();
+    run(10ms, pb::HOST_SPEED, 9ms);
+  }
+  EXPECT_EQ(meter.verdict(now), pb::MEMORY);
+}
+
 }  // namespace
 }  // namespace tierswap

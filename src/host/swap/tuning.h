@@ -23,6 +23,22 @@ constexpr Duration kRecentStallTime = 2s;
 constexpr Duration kMaxCountedWait = 1s;
 // The averages fade in steps of at least this length, so that most faults pay nothing for it.
 constexpr Duration kStallMeterStep = 10ms;
+// A stalled guest that is served this many swap-ins and swap-outs a second, three times a Kestrel
+// guest's, waits because it asks for too much, and not because it is served slowly.
+constexpr double kThrashingPagesPerSecond = 1000;
+
+// A throttled VM gets its next pages this often.
+constexpr Duration kThrottleRefillInterval = 20ms;
+// A VM may save up its swap rate for this long.
+constexpr Duration kSwapRateBurstTime = 1s;
+// The write budget is saved up for an hour in all, which at 1 TiB a day covers Kestrel's storm of
+// 30 GiB a host. Any VM may spend the first part, and the second is kept in equal shares.
+constexpr Duration kWriteReserveTime = 45min;
+constexpr Duration kWriteShareTime = 15min;
+// A debt, as after a large checkpoint, takes at most this much of the budget, so no guest stops.
+constexpr double kMaxWriteDebtShare = 0.9;
+// Status names the limit that delayed a VM for this long.
+constexpr Duration kThrottleShowsFor = 5s;
 
 // The bounds on the evictions that a host has in flight. At 131,000 swap-outs a second the upper
 // one is 31 ms of them, and on a disk whose syncs take 100 ms it allows about 20,000 a second.

@@ -41,6 +41,7 @@ ShardOptions shard_options(const HostConfig& config, const Bytes& secret, HostMa
           .memory_cap_bytes = saved_memory_cap(config),
           .stall_target = config.stall_target,
           .index_memory = config.index_memory,
+          .write_budget_bytes = config.write_budget,
           .policy = config.policy,
           .overbook = config.overbook};
 }

@@ -177,8 +177,10 @@ Task<Result<pb::PageMap>> ShardThread::map_vm_on_shard(std::string name) {
 
 Task<Result<>> ShardThread::set_vm_on_shard(pb::VmLimits limits) {
   if (const Result<> open = sockets_.check_open(limits.name()); !open) co_return open;
+  const auto rate =
+      limits.has_swap_rate_bytes() ? std::optional(limits.swap_rate_bytes()) : std::nullopt;
   co_return co_await sockets_.memory(limits.name())
-      .set_limits(limits, shard_->set_quota(limits.name(), limits.quota_bytes()));
+      .set_limits(limits, shard_->set_quota(limits.name(), limits.quota_bytes(), rate));
 }
 
 Task<Result<pb::VmSockets>> ShardThread::add_vm_on_shard(pb::VmSpec spec) {

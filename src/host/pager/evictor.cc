@@ -15,6 +15,7 @@ Evictor::Evictor(Loop& loop, WorkerScope& workers, GuestMemory& memory,
       writer_(backend.batches),
       cache_(backend.cache),
       backpressure_(backend.backpressure),
+      account_(backend.throttle),
       swap_out_latency_(backend.metrics.swap_out_latency),
       workers_(workers),
       memory_(memory),
@@ -53,9 +54,14 @@ Task<> Evictor::choose_loop() {
       co_await shortage_.wait(full ? loop_.now() + timeout : kNever);
       continue;
     }
+    const uint32_t allowed = account_.take_up_to(wanted, throttle_.victims());
+    if (allowed == 0) {
+      co_await account_.refilled();
+      continue;
+    }
     if (stalled) rare_path<"pager: more victims beside stalled ones">();
     last_progress_ = loop_.now();
-    std::vector<PageNo> victims = frames_.choose_victims(wanted);
+    std::vector<PageNo> victims = frames_.choose_victims(allowed);
     if (victims.empty()) {
       resume_at_ = loop_.now() + tuning::kEvictionRetryDelay;
     } else {

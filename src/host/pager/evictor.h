@@ -85,6 +85,7 @@ class Evictor {
   BatchWriter& writer_;
   SwapCache& cache_;
   const Backpressure& backpressure_;
+  SwapThrottle::Account& account_;
   Histogram& swap_out_latency_;
   WorkerScope& workers_;
   GuestMemory& memory_;

@@ -108,6 +108,8 @@ struct Shard::Parts {
   std::optional<MemoryBudget::Absentee> earlier_guests{std::in_place, budget};
   EvictionWindow eviction_window{[this] { return journal.last_commit_time(); },
                                  [this] { return local.spare_bytes() / int64_t{kMaxRecordBytes}; }};
+  SwapThrottle throttle{machine.loop, options.write_budget_bytes,
+                        [this] { return journal.written_bytes(); }};
   DramTier dram{machine.loop, budget, options.dram_bytes};
   LocalLog local{machine, journal, index, index_writer};
   Reporter reporter{machine, stats, journal, index, dram, local};
@@ -737,7 +739,7 @@ Task<std::string> Shard::Parts::record_again(uint64_t restore) {
 
 std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
   auto vm = std::make_unique<Vm>(machine.loop, state, index_writer, dram, *reader, *writer,
-                                 *promoter, stats.swaps);
+                                 *promoter, throttle, stats.swaps);
   callbacks.on_open(vm->backends(*policy, budget, eviction_window, lease));
   return vm;
 }
@@ -839,9 +841,10 @@ Task<Result<>> Shard::confirm_removals() {
   co_return co_await parts_->admission->confirm_removals();
 }
 
-Task<Result<>> Shard::set_quota(std::string name, uint64_t quota_bytes) {
+Task<Result<>> Shard::set_quota(std::string name, uint64_t quota_bytes,
+                                std::optional<uint64_t> swap_rate_bytes) {
   if (!parts_->admission) co_return parts_->not_serving();
-  co_return co_await parts_->admission->set_quota(std::move(name), quota_bytes);
+  co_return co_await parts_->admission->set_quota(std::move(name), quota_bytes, swap_rate_bytes);
 }
 
 PageLocation Shard::location_of(VmId vm, PageNo page) const {
@@ -869,6 +872,7 @@ pb::ShardStatus Shard::status() const {
       status.add_unusable_evidence(why);
     return status;
   }
+  status.set_write_budget_bytes(parts.options.write_budget_bytes);
   *status.mutable_memory() = parts.budget.status(parts.options.stall_target);
   status.set_lacks_third_record(parts.pool->catalog.lacks_third_record());
   status.set_roll_call_waits_for(parts.roll_call->waiting_for());

@@ -107,6 +107,14 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
   return option->type_name("SIZE");
 }
 
+CLI::Option* add_memory_option(CLI::App& command, const std::string& name, uint64_t& bytes,
+                               const std::string& help) {
+  return add_size_option(command, name, bytes, help)->check([](const std::string& text) {
+    const Result<uint64_t> size = parse_memory_size(text);
+    return size ? "" : size.error().message;
+  });
+}
+
 void add_cluster_option(CLI::App& command, std::string& directory) {
   directory = "/etc/tierswap";
   command

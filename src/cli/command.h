@@ -37,6 +37,10 @@ void on_run(CLI::App& command, std::function<Result<>()> action);
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& bytes,
                              const std::string& help);
 
+// The same, for guests' memory. QEMU counts that in MiB, so a small bare number is refused.
+CLI::Option* add_memory_option(CLI::App& command, const std::string& name, uint64_t& bytes,
+                               const std::string& help);
+
 // A number within `bounds`. What it holds now is its default.
 template <class Number>
 void add_number_option(CLI::App& command, const std::string& name, Number& number,

@@ -133,7 +133,7 @@ const Command kPlan([](CLI::App& program) {
   Deployment& deployment = options->deployment;
   add_number_option(command, "--hosts", deployment.hosts, {1, 1e5}, "Hosts");
   add_number_option(command, "--vms", deployment.vms, {1, 1e6}, "VMs on all of them");
-  add_size_option(command, "--vm-memory", deployment.vm_memory, "Each guest's memory");
+  add_memory_option(command, "--vm-memory", deployment.vm_memory, "Each guest's memory");
   add_number_option(command, "--overcommit", deployment.overcommit, {1, 100},
                     "Guest memory over the RAM that holds it");
   add_size_option(command, "--host-dram", deployment.host_dram, "Each host's DRAM tier");

@@ -280,8 +280,8 @@ const Command kRun([](CLI::App& program) {
       ->type_name("DIR")
       ->envname(launch::kSocketFolderVariable)
       ->default_str(launch::kDefaultSocketFolder);
-  add_size_option(command, "--resident", options->resident_bytes,
-                  "The host memory that it can always claim. It may lend some, or borrow more")
+  add_memory_option(command, "--resident", options->resident_bytes,
+                    "The host memory that it can always claim. It may lend some, or borrow more")
       ->required();
   on_run(command, [options] { return run(*options); });
 });

@@ -30,8 +30,9 @@ CLI::App& define_host_set(CLI::App& host) {
   const auto options = std::make_shared<Options>();
   command.add_option("N", options->host, "The N of host/N")->required();
   add_cluster_option(command, options->cluster);
-  add_size_option(command, "--memory-cap", options->cap_bytes,
-                  "The most DRAM for its paged guests and its DRAM tier together. 0 lifts the cap")
+  add_memory_option(
+      command, "--memory-cap", options->cap_bytes,
+      "The most DRAM for its paged guests and its DRAM tier together. 0 lifts the cap")
       ->required();
   command.add_flag("--no-wait", options->no_wait, "Return before the host has shrunk to the cap");
   on_run(command, [options] { return set(*options); });

@@ -235,14 +235,15 @@ const Command kVm([](CLI::App& program) {
         return rate;
       })
       ->each([options](const std::string&) { options->sets_swap_rate = true; });
-  add_size_option(setting, "--resident", options->resident_bytes,
-                  "The host memory that its paged guest can always claim. This and the next three "
-                  "last as long as the guest")
+  add_memory_option(
+      setting, "--resident", options->resident_bytes,
+      "The host memory that its paged guest can always claim. This and the next three "
+      "last as long as the guest")
       ->check(not_zero);
-  add_size_option(setting, "--min", options->minimum_bytes, "The host memory that it never lends")
+  add_memory_option(setting, "--min", options->minimum_bytes, "The host memory that it never lends")
       ->check(not_zero);
-  add_size_option(setting, "--max", options->maximum_bytes,
-                  "The most host memory that it may hold, loans included")
+  add_memory_option(setting, "--max", options->maximum_bytes,
+                    "The most host memory that it may hold, loans included")
       ->check(not_zero);
   setting
       .add_option("--weight", options->weight,

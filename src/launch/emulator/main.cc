@@ -63,7 +63,7 @@ Result<std::string> page_ram(const QemuCommand& command, const std::string& gues
                              const fs::path& folder) {
   if (const Result<> safe = command.check_pageable(); !safe) return fail(safe);
   const char* setting = std::getenv(kResidentVariable);
-  const Result<uint64_t> resident = setting == nullptr ? 0 : parse_size(setting);
+  const Result<uint64_t> resident = setting == nullptr ? 0 : parse_memory_size(setting);
   if (!resident) {
     return fail(Code::invalid, fmt::format("{}: {}", kResidentVariable, resident.error().message));
   }

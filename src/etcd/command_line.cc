@@ -1,8 +1,10 @@
 #include "etcd/command_line.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include "base/address.h"
+#include "io/linux/fd.h"
 
 namespace tierswap {
 namespace {
@@ -21,6 +23,31 @@ std::string listen_address(const std::string& address) {
   const Address parsed = parse_address(address).value_or(Address{});
   if (is_ip(parsed.host)) return address;
   return fmt::format("{}:{}", parsed.host == "localhost" ? "127.0.0.1" : "0.0.0.0", parsed.port);
+}
+
+void set_etcd_environment() {
+  std::vector<std::string> settings;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view variable = *entry;
+    if (variable.starts_with("ETCD_"))
+      settings.emplace_back(variable.substr(0, variable.find('=')));
+  }
+  std::erase(settings, "ETCD_UNSUPPORTED_ARCH");  // No setting, and etcd needs it on ARM.
+  for (const std::string& name : settings) ::unsetenv(name.c_str());
+  ::setenv("NO_PROXY", "*", 1);  // Or etcd would take a socket's name for a remote host's.
+}
+
+Result<> check_etcd_version() {
+  FILE* output = ::popen("etcd --version 2>/dev/null", "re");
+  if (output == nullptr) return fail_errno("cannot run etcd");
+  std::array<char, 32> version{};
+  const bool has_run = std::fscanf(output, "%*[^:]: %31s", version.data()) == 1;
+  ::pclose(output);
+  if (!has_run) return fail(Code::not_found, "cannot run etcd; install it, in a folder of PATH");
+  if (std::string_view(version.data()).starts_with("3.4.")) return {};
+  return fail(Code::invalid, fmt::format("the etcd in PATH is version {}, and a member needs 3.4; "
+                                         "install that, or use an external etcd",
+                                         version.data()));
 }
 
 std::vector<std::string> etcd_command(const EtcdMemberConfig& config, bool alone) {

@@ -134,7 +134,8 @@ Result<> run_etcd_member(const EtcdMemberConfig& config, EtcdOverride order) {
   if (::chdir(config.runtime.c_str()) != 0)
     return fail_errno("cannot enter " + config.runtime.string());
   remove_sockets();
-  ::setenv("NO_PROXY", "*", 1);  // Or etcd would take a socket's name for a remote host's.
+  set_etcd_environment();
+  if (Result<> known = check_etcd_version(); !known) return known;
   if (Result<> made = make_private_folder(config.data); !made) return made;
   if (Result<> prepared = prepare_disk(config, order); !prepared) return prepared;
   const Result<SupervisorPipes> pipes = start_supervisor(config);

@@ -16,8 +16,6 @@
 namespace tierswap {
 namespace {
 
-constexpr int kCannotRun = 127;  // A shell's exit status for that. etcd does not use it.
-
 // Makes that folder's log the member's, with the new term.
 Result<> begin_with(const EtcdMemberConfig& config, const std::filesystem::path& member) {
   const Result<LogSummary> log = summarize_log(member);
@@ -44,13 +42,10 @@ Result<> write_first_log(const EtcdMemberConfig& config) {
   if (child == 0) {
     if (::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == parent)
       std::ignore = exec_program(etcd_command(config, false));
-    ::_exit(kCannotRun);
+    ::_exit(1);
   }
   for (; !is_written(); std::this_thread::sleep_for(tuning::kEtcdFirstLogPollInterval)) {
-    int status = 0;
-    if (::waitpid(child, &status, WNOHANG) == 0) continue;
-    if (WIFEXITED(status) && WEXITSTATUS(status) == kCannotRun)
-      return fail(Code::not_found, "cannot run etcd; install it, in a folder of PATH");
+    if (::waitpid(child, nullptr, WNOHANG) == 0) continue;
     return fail(Code::invalid, "etcd has ended before it wrote its first log, and said why above");
   }
   ::kill(child, SIGKILL);

@@ -1,0 +1,25 @@
+"""A member does not depend on the settings that it inherits, and runs only an etcd whose files it knows."""
+
+import os
+import unittest
+from unittest import mock
+
+from tests.harness.cluster import Cluster
+from tests.harness.processes import run
+
+
+class InstalledEtcd(unittest.TestCase):
+    def test_etcds_variables_do_not_stop_a_cluster(self) -> None:
+        with mock.patch.dict(os.environ, ETCD_NAME="default", ETCD_DATA_DIR="/nonexistent"), Cluster(etcd_nodes=1) as cluster:
+            self.assertTrue(cluster.status()["healthy"])
+
+    def test_another_version_is_refused(self) -> None:
+        with Cluster(etcd_nodes=1) as cluster:
+            cluster.kill("etcd/0")
+            newer = cluster.scratch / "etcd"
+            newer.write_text("#!/bin/sh\necho etcd Version: 3.5.16\n")
+            newer.chmod(0o755)
+            refused = run(*cluster.nodes["etcd/0"]["argv"], env={**os.environ, "PATH": str(cluster.scratch)}, check=False)
+            self.assertIn("is version 3.5.16, and a member needs 3.4", refused.stderr)
+            cluster.restart("etcd/0")
+            cluster.wait_healthy()

@@ -24,6 +24,8 @@ class Connection {
     std::function<void()> on_close;  // The last callback.
     // Part of a message has arrived. It comes at most once in kProgressInterval.
     std::function<void()> on_progress = [] {};
+    // May precede on_close, if the other end has refused the dates of this end's certificate.
+    std::function<void()> on_refusal = [] {};
   };
 
   virtual ~Connection() = default;

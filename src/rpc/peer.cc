@@ -184,7 +184,12 @@ void Peer::adopt(std::unique_ptr<Connection> connection) {
   responsive_ = true;
   connection_->start({.on_message = [this](const Bytes& message) { receive(message); },
                       .on_close = [this] { disconnect("closed the connection"); },
-                      .on_progress = [this] { note_reply_progress(); }});
+                      .on_progress = [this] { note_reply_progress(); },
+                      .on_refusal =
+                          [this] {
+                            disconnect(
+                                "finds our certificate expired or not yet valid; check its clock");
+                          }});
   for (auto& [id, call] : calls_) send(call);
   announce_change();
 }

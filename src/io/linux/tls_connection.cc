@@ -122,7 +122,14 @@ class TlsConnection::State : public std::enable_shared_from_this<State> {
          (size = SSL_read(stream_.session(), record.data(), record.size())) > 0;) {
       if (!receive(ByteView(record.data(), size))) return false;
     }
-    return SSL_get_error(stream_.session(), size) == SSL_ERROR_WANT_READ;
+    if (SSL_get_error(stream_.session(), size) == SSL_ERROR_WANT_READ) return true;
+    // In TLS 1.3, a client's handshake has ended before the server looks at its certificate.
+    const int reason = ERR_GET_REASON(ERR_peek_error());
+    if (!abandoned_ && (reason == SSL_R_SSLV3_ALERT_BAD_CERTIFICATE ||
+                        reason == SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED)) {
+      callbacks_.on_refusal();
+    }
+    return false;
   }
 
   // False if the connection is over.

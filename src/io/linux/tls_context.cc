@@ -1,5 +1,6 @@
 #include "io/linux/tls_context.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -112,7 +113,10 @@ std::string explain_handshake(const boost::system::error_code& error) {
     case SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL:
       return no_shared_protocol();
     case SSL_R_CERTIFICATE_VERIFY_FAILED:
-      return "its certificate has expired or is another cluster's; check the keys at both ends";
+      return fmt::format(
+          "its certificate is another cluster's, or is not valid on {:%F}; check this machine's "
+          "clock, and the keys at both ends",
+          fmt::gmtime(std::time(nullptr)));
     default:
       return error.message();
   }

@@ -37,6 +37,13 @@ class Lifecycle(CommandTest):
             self.assertEqual(cluster._up.wait(), 0)
             wait_until(lambda: not any(is_running(node["pid"]) for node in cluster.nodes.values()), "nodes to end")
 
+    def test_the_exit_status_says_whether_the_cluster_is_healthy(self) -> None:
+        with Cluster(etcd_nodes=1) as cluster:
+            self.assertEqual(cluster.command("status", check=False).returncode, 0)
+            cluster.kill("host/0")
+            self.assertEqual(cluster.command("status", check=False).returncode, 2)
+            self.assertEqual(cluster.command("status", "--json", check=False).returncode, 0)
+
     def test_a_folder_keeps_its_data_addresses_and_uris(self):
         with Cluster(folder="a long name with spaces, " * 5, threads=2) as cluster:
             uris = [cluster.add_vm(name) for name in ("a", "b")]

@@ -126,7 +126,10 @@ Result<> status(const Options& options) {
   const auto admin = Admin::open_with_any_key(options.cluster);
   if (!admin) return fail(admin);
   const ClusterView view = (*admin)->view_with_all_vms();
-  (options.json ? print_json : print_summary)(view, find_problems(view));
+  const std::vector<Problem> problems = find_problems(view);
+  (options.json ? print_json : print_summary)(view, problems);
+  constexpr int kUnhealthy = 2;  // 1 means that the command itself has failed.
+  if (!options.json && !is_healthy(problems)) throw CLI::RuntimeError(kUnhealthy);
   return {};
 }
 
@@ -136,7 +139,8 @@ const Command kStatus([](CLI::App& program) {
                   "tierswap status --cluster /var/tmp/cluster");
   const auto options = std::make_shared<Options>();
   add_cluster_option(command, options->cluster);
-  command.add_flag("--json", options->json, "Print everything, as JSON");
+  command.add_flag("--json", options->json,
+                   "Print everything as JSON, and exit with 0 even if unhealthy, not with 2");
   on_run(command, [options] { return status(*options); });
 });
 

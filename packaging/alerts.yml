@@ -84,7 +84,7 @@ groups:
 
       - alert: TierswapMeanStall
         expr: >
-          rate(tierswap_wait_seconds_total[5m]) / tierswap_vms > 0.05
+          rate(tierswap_wait_seconds_total[5m]) / avg_over_time(tierswap_vms[5m]) > 0.05
           unless on (instance) sum by (instance) (max_over_time(tierswap_stalled_vms{resource="memory"}[5m])) == 1
         for: 5m
         labels: {severity: page}

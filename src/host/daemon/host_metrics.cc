@@ -119,7 +119,7 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
                    with(labels, {"resource", resource}),
                    std::ranges::count(shard.vms(), cause, &pb::VmStatus::stall_cause));
   }
-  Duration waited{};
+  Duration waited(shard.former_vms_wait_ns());
   for (const pb::VmStatus& vm : shard.vms()) waited += Duration(vm.wait_ns());
   metrics.number("vms", "VMs served.", labels, shard.vms_size());
   metrics.number("cut_off_guests", "Guests that are not attached to the daemon.", labels,
@@ -128,8 +128,8 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
                  labels, std::ranges::count_if(shard.vms(), [](const pb::VmStatus& vm) {
                    return vm.memory().has_unreadable_page();
                  }));
-  metrics.number("wait_seconds_total", "Time that the present guests were seen waiting.", labels,
-                 seconds(waited));
+  metrics.number("wait_seconds_total", "Time that its guests, past and present, were seen waiting.",
+                 labels, seconds(waited));
 }
 
 }  // namespace

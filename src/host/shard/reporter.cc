@@ -103,6 +103,7 @@ void Reporter::add_counts(pb::ShardStatus& status) const {
   status.set_refused(stats_.swaps.refused);
   status.set_prefetched_pages(stats_.swaps.prefetches.fetched);
   status.set_used_prefetched_pages(stats_.swaps.prefetches.used);
+  status.set_former_vms_wait_ns(stats_.swaps.wait_of_former_vms.count());
   status.set_lost_reads(stats_.swaps.lost_reads);
   status.set_corrupt_reads(stats_.corruptions());
   status.set_nvm_written_bytes(journal_.written_bytes());

@@ -23,6 +23,7 @@ struct SwapStats {
   PrefetchCounts prefetches;
   uint64_t refused = 0;
   uint64_t lost_reads = 0;
+  Duration wait_of_former_vms{};
 };
 
 struct ShardStats {

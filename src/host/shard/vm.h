@@ -17,6 +17,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
  public:
   Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
      PageWriter& writer, Promoter& promoter, SwapThrottle& throttle, SwapStats& stats);
+  ~Vm() override { stats_.wait_of_former_vms += waited_; }
 
   const pb::VmSpec& spec() const override { return state_.spec; }
   uint64_t used_pages() const override { return state_.used_pages(); }

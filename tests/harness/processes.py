@@ -17,7 +17,8 @@ RECOVERY_S = 25  # The tests of faults give a node this long to start, recover o
 def run(*argv, check=True, timeout=5 * PATIENCE_S, **options):
     """Runs a program, and returns it finished, with its output as text."""
     done = subprocess.run(list(map(str, argv)), capture_output=True, text=True, timeout=timeout, **options)
-    if check and done.returncode != 0:
+    is_verdict = done.returncode == 2 and done.stdout.startswith("UNHEALTHY\n")  # Of `status`, which has not failed.
+    if check and done.returncode != 0 and not is_verdict:
         raise AssertionError(f"{done.args} exited with {done.returncode}:\n{done.stdout}{done.stderr}")
     return done
 

@@ -31,7 +31,7 @@ TEST(Size, MemoryThatWasMeantInMebibytesNeedsItsUnit) {
 }
 
 TEST(Size, RefusesWhatItCannotRepresent) {
-  for (const char* text : {"", "MiB", "-1", "1.5GiB", "1MB", "99999999999TiB"}) {
+  for (const char* text : {"", "MiB", "-1", "1.5.5GiB", "1MB", "99999999999TiB"}) {
     EXPECT_FALSE(parse_size(text)) << text;
   }
 }

@@ -418,8 +418,8 @@ Task<Result<>> Registry::erase_host(uint32_t host) {
   co_return co_await erase(etcd_, fmt::format("hosts/{}", host));
 }
 
-Task<Result<std::vector<pb::VmSpec>>> Registry::vms() {
-  return records_in_order<pb::VmSpec>(etcd_, "vms/", &pb::VmSpec::name);
+Task<Result<std::vector<pb::VmSpec>>> Registry::vms(const std::string& name_prefix) {
+  return records_in_order<pb::VmSpec>(etcd_, "vms/" + name_prefix, &pb::VmSpec::name);
 }
 
 // The index is written before a VM's record and erased after it, so it may name too many VMs but

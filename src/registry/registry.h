@@ -103,7 +103,7 @@ class Registry {
   // For a pool node, when etcd has forgotten the order.
   Task<Result<>> restore_retirement(pb::Order order);
 
-  Task<Result<std::vector<pb::VmSpec>>> vms();
+  Task<Result<std::vector<pb::VmSpec>>> vms(const std::string& name_prefix = {});
   Task<Result<std::vector<pb::VmSpec>>> vms_of(OwnerId owner);  // Reads no other owner's VMs.
   Task<Result<pb::VmSpec>> find_vm(std::string name);
   // All three fail with `conflict` if another owner has the name, and may be repeated. Only adding

@@ -146,15 +146,17 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
       if (version_of(copy.page) == copy.version) copy.contents = stored.at(copy.page).contents;
     }
   }
-  Task<bool> check_pool_copy(PageNo, Version) override { co_return false; }
+  Task<std::optional<PackedPage>> check_pool_copy(PageNo, Version) override {
+    co_return std::nullopt;
+  }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage&) override {
     return is_stored(page) && stored[page].version == version;
   }
 
   MemoryBackend backend() {
-    return {*this,  *this,      *this,
-            *this,  *this,      budget_,
-            window, *placement, {swap_out_latency_, prefetches, guest_wait_, stall}};
+    return {
+        *this,   *this,  *this,    *this,      *this,
+        budget_, window, account_, *placement, {swap_out_latency_, prefetches, guest_wait_, stall}};
   }
 
   pb::VmSpec vm;
@@ -182,6 +184,8 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   uint64_t guest_ = 1;
   std::atomic<uint64_t> last_version_ = 0;
   MemoryBudget budget_{loop_, Sharing::none};
+  SwapThrottle throttle_{loop_};
+  SwapThrottle::Account account_{throttle_, vm};
   Histogram swap_out_latency_;
   Duration guest_wait_{};
   std::set<PageNo> unreachable_;

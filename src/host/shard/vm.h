@@ -16,7 +16,8 @@ namespace tierswap {
 class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCache, Backpressure {
  public:
   Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
-     PageWriter& writer, Promoter& promoter, SwapStats& stats);
+     PageWriter& writer, Promoter& promoter, SwapThrottle& throttle, SwapStats& stats);
+  ~Vm() override { stats_.wait_of_former_vms += waited_; }
 
   const pb::VmSpec& spec() const override { return state_.spec; }
   uint64_t used_pages() const override { return state_.used_pages(); }
@@ -67,7 +68,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   void check_local_copies(std::span<PageCopy> copies) override {
     reader_.check_local(state_, copies);
   }
-  Task<bool> check_pool_copy(PageNo page, Version version) override {
+  Task<std::optional<PackedPage>> check_pool_copy(PageNo page, Version version) override {
     return reader_.check_pool(state_, page, version);
   }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;
@@ -95,6 +96,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   Task<> unmark_resident_pages();
   void note_refusal(const Error& error);
   pb::Shortage shortage() const;
+  pb::StallCause stall_cause() const;
 
   Loop& loop_;
   VmState& state_;
@@ -103,6 +105,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   PageReader& reader_;
   PageWriter& writer_;
   Promoter& promoter_;
+  SwapThrottle::Account account_;
   SwapStats& stats_;
   std::atomic<uint64_t> last_version_;
   std::optional<uint32_t> holder_user_ = state_.holder_user;  // Including what is not committed.

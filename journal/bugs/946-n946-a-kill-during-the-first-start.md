@@ -17,7 +17,7 @@ etcd writes the first log in a folder of its own, `first`, which every first sta
 ## Test
 
 `etcd_member_test.FirstStart.test_a_kill_while_etcd_writes_its_first_log_is_harmless` fails without the fix. In 14 rounds of the tester's kills the cluster came up each time.
-`etcd_member_test.SoleMember` is expected to fail.
+`etcd_member_test.SoleMember` failed until a sole member did the same.
 
 ## Cost
 
@@ -25,10 +25,10 @@ None.
 
 ## What failed
 
-Nothing. A sole member, and one that first starts after the others have had a quorum, still let etcd write in place. So this is a fix in part. Such a member has no write of its own, so its data folder can be emptied.
+Nothing. A member that first starts after the others have had a quorum still lets etcd write in place. Such a member has no write of its own, so its data folder can be emptied.
 
 ## Attack
 
 With real processes, 80 first starts of two, three and five members all came up. The members started up to 4 s apart, and in most rounds were stopped, killed with or without their supervisors, or rebooted at random moments.
-A sole member that was killed as its log appeared never started, in 3 of 3 tries, and did start if it was killed a second later. That case is open. A late third member survived that kill in 3 of 3 tries.
+A sole member that was killed as its log appeared never started, in 3 of 3 tries, and did start if it was killed a second later. That case was fixed later. A late third member survived that kill in 3 of 3 tries.
 Of the systemd unit's restrictions only `NoNewPrivileges` was run. The rest was read: a first start needs no folder that the unit keeps from it.

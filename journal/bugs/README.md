@@ -290,7 +290,7 @@ The states are those of release 0.1.0. [The known bugs](../../docs/known-bugs.md
 | [N925](925-n925-an-emptied-node-waits-for-a-newcomer.md) | An emptied pool node waits for a newcomer while another node is dead | Open in part |
 | [N944](944-n944-a-former-disk-passes-the-marker.md) | A member's disk from before etcd was emptied passes its rollback marker | Fixed |
 | [N945](945-n945-an-older-release-is-not-refused.md) | Retirements and etcd's members do not refuse an older release | Fixed |
-| [N946](946-n946-a-kill-during-the-first-start.md) | A member that is killed as it writes its first log never starts | Open in part |
+| [N946](946-n946-a-kill-during-the-first-start.md) | A member that is killed as it writes its first log never starts | Fixed |
 | [N947](947-n947-a-full-etcd-is-called-healthy.md) | A full etcd is called healthy, and the runbook has no remedy | Open in part |
 | [N948](948-n948-a-revocation-beside-a-reboot.md) | The advice of `keys revoke` never ends while another member has rebooted | Fixed |
 | [N794](794-n794-a-second-replacement-drops-a-variant.md) | A second replacement drops the variant that has a record | Fixed |

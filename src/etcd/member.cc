@@ -51,6 +51,12 @@ EraCause cause_of_empty_disk(const EtcdMemberConfig& config) {
   return text == kNewClusterText ? EraCause::new_cluster : EraCause::emptied;
 }
 
+Result<> write_first_history(const EtcdMemberConfig& config) {
+  const Result<> begun = begin_first_history(config);
+  remove_sockets();
+  return begun;
+}
+
 // This is the cluster's very first start, or follows the loss of every disk.
 Result<> prepare_first_start(const EtcdMemberConfig& config, bool has_disk) {
   // With an era pending, the disk is from an attempt that was cut short.
@@ -61,10 +67,7 @@ Result<> prepare_first_start(const EtcdMemberConfig& config, bool has_disk) {
   // whether it has run before, in which case it refuses to start.
   const Result<bool> has_begun = has_cluster_begun(config);
   if (!has_begun) return fail(has_begun);
-  if (*has_begun) return {};
-  const Result<> begun = begin_first_history(config);
-  remove_sockets();
-  return begun;
+  return *has_begun ? Result<>() : write_first_history(config);
 }
 
 // Returns when etcd may start from what is in the data folder.
@@ -93,7 +96,10 @@ Result<> prepare_disk(const EtcdMemberConfig& config, EtcdOverride order) {
   // A sole member has no other to copy from, and none that its old disk could mislead.
   if (order == EtcdOverride::trust_disk || config.peers.size() == 1) {
     if (is_current) return {};
-    if (!disk) return note_pending_era(config.data, cause_of_empty_disk(config));
+    if (!disk) {
+      const Result<> noted = note_pending_era(config.data, cause_of_empty_disk(config));
+      return noted ? write_first_history(config) : noted;
+    }
     const bool is_old = marker && (is_final(*marker) || !has_reached_marker);
     return note_pending_era(config.data, is_old ? EraCause::restore : EraCause::cold_start);
   }

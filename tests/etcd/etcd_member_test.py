@@ -422,7 +422,6 @@ class FirstStart(EtcdTest):
 class SoleMember(EtcdTest):
     plan = {"hosts": 0, "pool_nodes": 0, "etcd_nodes": 1}
 
-    @known_bug("N946", "waiting for it to take a write")
     def test_a_kill_while_etcd_writes_its_first_log_is_harmless(self):
         self.cluster.kill("etcd/0")
         self.cluster.wipe("etcd/0")

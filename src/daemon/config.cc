@@ -51,10 +51,11 @@ Settings storage_settings(StorageConfig& config) {
              {"advertise", &config.advertise, "The address that others connect to, if it differs."},
              {"mount_note", &config.mount_note,
               "A file that records which mount `data` is on, so as not to start without it."},
-             {"nvm", &config.nvm,
-              "The size of this node's NVM file. A host's can be raised later; a pool node's "
-              "cannot.",
+             {"nvm", &config.nvm, "The size of this node's NVM. It can be raised later.",
               kRequired},
+             {"nvm_device", &config.nvm_device,
+              "A block device to keep it on, which must be all zeros at first. Empty: a file in "
+              "`data`."},
              {"nvm_read_us", &config.nvm_read_us, "Latency added to each read. Use 0 on real NVM."},
              {"nvm_write_us", &config.nvm_write_us, "Latency added to each durable write."},
              {"nvm_direct", &config.nvm_direct, "Whether to bypass the page cache."},

@@ -36,13 +36,14 @@ struct StorageConfig : NodeConfig {
   std::string advertise;
   std::filesystem::path mount_note;
   uint64_t nvm = 0;
+  std::filesystem::path nvm_device;
   uint32_t nvm_read_us = 10;
   uint32_t nvm_write_us = 20;
   // Bypasses the page cache, so that the NVM file takes none of the machine's memory. That gain was
   // not measured. It is off because every read then goes to the device: on a virtual disk a read
   // took 66 to 93 µs, against 2.8 µs from the cache (journal/011), and durable writes fell from
   // about 100,000 a second to 80,000 (journal/111). Turn it on where the machine has no memory to
-  // spare for that cache, and for a fair comparison with Linux's swap.
+  // spare for that cache, and for a fair comparison with Linux's swap. `tierswap init` does.
   bool nvm_direct = false;
 
   const std::string& address() const { return advertise.empty() ? listen : advertise; }

@@ -98,11 +98,19 @@ Result<> compare(const Mount& noted, const Mount& found, const StorageConfig& co
 }  // namespace
 
 Result<> check_mount(const StorageConfig& config) {
+  if (std::error_code ignored;
+      fs::exists(config.data, ignored) && !fs::is_directory(config.data, ignored)) {
+    return fail(Code::invalid, "`data` must be a folder, and " + config.data.string() +
+                                   " is not. Name a block device in `nvm_device`");
+  }
   if (config.mount_note.empty()) return {};
   if (const std::optional<Mount> noted = read_note(config.mount_note))
     return compare(*noted, mount_under(config.data), config);
-  note_mount(config);
   return {};
+}
+
+void note_first_mount(const StorageConfig& config) {
+  if (!read_note(config.mount_note)) note_mount(config);
 }
 
 void note_mount(const StorageConfig& config) {

@@ -10,9 +10,13 @@
 
 namespace tierswap {
 
-// Fails if the data folder is not where the note says, and writes the note if there is none. Call
-// it before anything is made in that folder.
+// Fails if the data folder is not where the note says. Call it before anything is made in that
+// folder.
 Result<> check_mount(const StorageConfig& config);
+
+// Writes the note if there is none. Call it once the NVM is open, so that a start with a mistaken
+// config leaves nothing behind.
+void note_first_mount(const StorageConfig& config);
 
 // Brings the note up to date. Call it once the node has accepted the NVM file as its own, so that a
 // disk which it refuses never takes the place of the real one.

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/limits.h"
+#include "daemon/mount_note.h"
 #include "daemon/restore_watch.h"
 #include "format/checksum.h"
 #include "io/linux/fd.h"
@@ -17,13 +18,14 @@
 namespace tierswap {
 namespace {
 
-NvmFileOptions nvm_options(const StorageConfig& config, bool may_grow) {
+NvmFileOptions nvm_options(const StorageConfig& config) {
   return {.path = nvm_path(config),
+          .device = config.nvm_device,
           .size = config.nvm / kPageSize * kPageSize,
           .read_latency = std::chrono::microseconds(config.nvm_read_us),
           .write_latency = std::chrono::microseconds(config.nvm_write_us),
           .direct = config.nvm_direct,
-          .may_grow = may_grow};
+          .may_grow = true};
 }
 
 }  // namespace
@@ -54,16 +56,16 @@ Result<BootId> this_boot(const StorageConfig& config) {
 }
 
 Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& config,
-                                      const std::string& node_name, size_t io_threads,
-                                      bool nvm_may_grow) {
+                                      const std::string& node_name, size_t io_threads) {
   auto network = make_tls_network(loop, config.tls, {.io_threads = io_threads});
   if (!network) return fail(network);
   auto signer = make_key_signer(config.tls);
   if (!signer) return fail(signer);
   auto etcd = EtcdGateway::make(loop, config.node_etcd_options(node_name));
   if (!etcd) return fail(etcd);
-  auto nvm = open_nvm_file(loop, nvm_options(config, nvm_may_grow));
+  auto nvm = open_nvm_file(loop, nvm_options(config));
   if (!nvm) return fail(nvm);
+  note_first_mount(config);
   auto rollback_marker = open_rollback_marker(config.runtime / "witness0");
   if (!rollback_marker) return fail(rollback_marker);
 

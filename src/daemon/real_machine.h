@@ -24,8 +24,7 @@ class RealMachine {
  public:
   // It blocks while it creates a new NVM file, or extends one.
   static Result<RealMachine> open(LinuxLoop& loop, const StorageConfig& config,
-                                  const std::string& node_name, size_t io_threads,
-                                  bool nvm_may_grow = false);
+                                  const std::string& node_name, size_t io_threads);
 
   Machine machine() const {
     return {*loop_, *nvm_, *rollback_marker_, *network_, *etcd_, *signer_};

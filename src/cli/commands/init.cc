@@ -5,7 +5,10 @@ namespace tierswap {
 namespace {
 
 struct Options : InitOptions {
-  ClusterPlan plan{.host_dram = 16 * kGiB, .host_nvm = 160 * kGiB, .pool_node_nvm = 6144 * kGiB};
+  ClusterPlan plan{.host_dram = 16 * kGiB,
+                   .host_nvm = 160 * kGiB,
+                   .pool_node_nvm = 6144 * kGiB,
+                   .nvm_direct = true};
 };
 
 const Command kInit([](CLI::App& program) {

@@ -28,7 +28,9 @@ inline void add_plan_options(CLI::App& command, ClusterPlan& plan) {
   };
   add_latency("--nvm-read-us", plan.nvm_read_latency, "Latency added to each NVM read");
   add_latency("--nvm-write-us", plan.nvm_write_latency, "Latency added to each durable write");
-  command.add_flag("--nvm-direct", plan.nvm_direct, "Bypass the page cache");
+  command.add_flag(
+      "--nvm-direct,!--no-nvm-direct", plan.nvm_direct,
+      plan.nvm_direct ? "Bypass the page cache, as by default" : "Bypass the page cache");
 }
 
 }  // namespace tierswap

@@ -52,34 +52,30 @@ Result<> check_nobody_writes(const fs::path& path) {
   return {};
 }
 
-// The folder may be new too.
-Result<> sync_name(const fs::path& path) {
-  for (const fs::path& folder : {path.parent_path(), path.parent_path().parent_path()}) {
-    const Fd handle(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (handle && ::fsync(handle.get()) != 0) return fail_errno("cannot sync " + folder.native());
-  }
-  return {};
-}
-
 // Zero or an errno.
-int write_zeros(int file, uint64_t from, uint64_t size) {
+int write_zeros(int file, uint64_t from, uint64_t size, bool uncached) {
   if (::ftruncate(file, static_cast<off_t>(from)) != 0) return errno;
   // Allocating first fails early, without filling a file system that others use too.
   struct statvfs disk{};
   if (::fstatvfs(file, &disk) == 0 && disk.f_bavail * disk.f_frsize < size - from) return ENOSPC;
   if (::fallocate(file, 0, 0, static_cast<off_t>(size)) != 0 && errno != EOPNOTSUPP) return errno;
   const Bytes zeros(tuning::kZeroFillWriteBytes, '\0');
-  for (uint64_t done = from; done < size;) {
+  for (uint64_t done = from, dropped = from; done < size;) {
     const ssize_t written =
         ::pwrite(file, zeros.data(), std::min(tuning::kZeroFillWriteBytes, size - done),
                  static_cast<off_t>(done));
     if (written < 0) return errno;
     done += written;
+    if (uncached && (done == size || done - dropped >= tuning::kMaxCachedZeroBytes)) {
+      if (::fdatasync(file) != 0) return errno;
+      ::posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+      dropped = done;
+    }
   }
   return ::fsync(file) == 0 ? 0 : errno;
 }
 
-Result<> create(const fs::path& path, uint64_t size) {
+Result<> create(const fs::path& path, uint64_t size, bool uncached) {
   std::error_code ignored;
   fs::create_directories(path.parent_path(), ignored);
   const fs::path draft = path.native() + ".new";
@@ -90,7 +86,7 @@ Result<> create(const fs::path& path, uint64_t size) {
     fs::remove(draft, ignored);
     return {};
   }
-  if (const Result<> written = extend_file(*file, path, 0, size); !written) {
+  if (const Result<> written = extend_file(*file, path, 0, size, uncached); !written) {
     fs::remove(draft, ignored);
     return written;
   }
@@ -104,6 +100,15 @@ Result<> create(const fs::path& path, uint64_t size) {
 
 }  // namespace
 
+// The folder may be new too.
+Result<> sync_name(const fs::path& path) {
+  for (const fs::path& folder : {path.parent_path(), path.parent_path().parent_path()}) {
+    const Fd handle(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (handle && ::fsync(handle.get()) != 0) return fail_errno("cannot sync " + folder.native());
+  }
+  return {};
+}
+
 fs::path blank_mark_of(const fs::path& path) { return path.native() + ".blank"; }
 
 Result<> remove_blank_mark(const fs::path& path) {
@@ -113,8 +118,9 @@ Result<> remove_blank_mark(const fs::path& path) {
   return errno == ENOENT ? Result<>() : fail_errno("cannot remove " + mark.native());
 }
 
-Result<> extend_file(const Fd& file, const fs::path& path, uint64_t from, uint64_t size) {
-  const int error = write_zeros(file.get(), from, size);
+Result<> extend_file(const Fd& file, const fs::path& path, uint64_t from, uint64_t size,
+                     bool uncached) {
+  const int error = write_zeros(file.get(), from, size, uncached);
   if (error == 0) return {};
   std::ignore = ::ftruncate(file.get(), static_cast<off_t>(from));
   if (error != ENOSPC && error != EDQUOT) return fail_errno("cannot write " + path.native(), error);
@@ -124,11 +130,16 @@ Result<> extend_file(const Fd& file, const fs::path& path, uint64_t from, uint64
                           format_size(size), path.native()));
 }
 
-Result<Fd> open_fixed_file(const fs::path& path, uint64_t size, bool may_grow) {
+Result<Fd> open_fixed_file(const fs::path& path, uint64_t size, bool may_grow, bool uncached) {
   std::error_code ignored;
   const fs::path full = fs::absolute(path, ignored);
   if (!fs::exists(full, ignored)) {
-    if (const Result<> created = create(full, size); !created) return fail(created);
+    if (const Result<> created = create(full, size, uncached); !created) return fail(created);
+  }
+  if (!fs::is_regular_file(full, ignored)) {
+    return fail(Code::invalid, full.native() +
+                                   " is not a regular file. To use a block device, remove that "
+                                   "name, and set `nvm_device`");
   }
   if (const Result<> finished = check_nobody_writes(full); !finished) return fail(finished);
   Result<Fd> file = open_locked(full, O_RDWR);

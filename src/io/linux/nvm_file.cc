@@ -10,6 +10,7 @@
 
 #include "base/limits.h"
 #include "base/task.h"
+#include "io/linux/block_device.h"
 #include "io/linux/disk_calls.h"
 #include "io/linux/fibers.h"
 #include "io/linux/fixed_file.h"
@@ -33,16 +34,21 @@ Fd reopen(const Fd& file, int flags) {
   return Fd(::open(("/proc/self/fd/" + std::to_string(file.get())).c_str(), flags | O_CLOEXEC));
 }
 
+const std::string& name_of(const NvmFileOptions& options) {
+  return (options.device.empty() ? options.path : options.device).native();
+}
+
 class NvmFile final : public Nvm {
  public:
-  NvmFile(LinuxLoop& loop, NvmFileOptions options, Fd file, Fd uncached, const struct stat& found)
+  NvmFile(LinuxLoop& loop, NvmFileOptions options, FoundStorage found, Fd uncached,
+          uint64_t sector_size)
       : loop_(loop),
         options_(std::move(options)),
-        file_(std::move(file)),
+        sector_size_(sector_size),
+        file_(std::move(found.descriptor)),
         uncached_(std::move(uncached)),
-        found_size_(found.st_size),
-        // Someone who wants a sparse file makes it beforehand, without any blocks.
-        was_new_(found.st_blocks == 0 || ::access(blank_mark_of(options_.path).c_str(), F_OK) == 0),
+        found_size_(found.size),
+        was_new_(found.is_new),
         ring_(options_.io_uring ? ReadRing::make(loop, file_.get()) : nullptr),
         readers_(loop, tuning::kNvmReaderThreads),
         writer_(loop, 1) {
@@ -64,7 +70,7 @@ class NvmFile final : public Nvm {
     } else if (std::optional<Bytes> cached = read_cached(offset, length)) {
       answer(loop_, promise, std::move(*cached), options_.read_latency);
     } else if (ring_ && length <= kMaxShortReadBytes) {
-      read_by_ring(loop_, *ring_, {offset, length}, promise);
+      read_by_ring(loop_, *ring_, {offset, length, sector_size_}, promise);
     } else {
       readers_.run([=, this] {
         return answering(promise, read_blocking(offset, length), options_.read_latency);
@@ -111,7 +117,7 @@ class NvmFile final : public Nvm {
       if (auto cached = may_use_cache ? read_cached(offset, length) : std::nullopt) {
         answer(loop, promise, std::move(*cached), options_.read_latency);
       } else if (const auto& ring = may_use_cache ? buffered : uncached) {
-        read_by_ring(loop, *ring, {offset, length, may_use_cache ? kSectorSize : kPageSize},
+        read_by_ring(loop, *ring, {offset, length, may_use_cache ? sector_size_ : kPageSize},
                      promise);
       } else {
         promise.set(fail(Code::io, "without io_uring, this read would block"));
@@ -128,7 +134,7 @@ class NvmFile final : public Nvm {
       if (read.data.empty()) uncached.push_back(&read);
     }
     const bool were_read =
-        uncached.empty() || (options_.io_uring && read_together(file_.get(), uncached, kSectorSize,
+        uncached.empty() || (options_.io_uring && read_together(file_.get(), uncached, sector_size_,
                                                                 std::exchange(meanwhile, [] {})));
     if (!were_read) {
       uncached[0]->data = read_blocking(uncached[0]->offset, uncached[0]->length).value_or(Bytes());
@@ -185,26 +191,37 @@ class NvmFile final : public Nvm {
     wait_for({.until = done, .is_polling = true});
   }
 
+  // Zero or an errno.
+  int write_to(const Fd& file, std::span<const NvmWrite> writes) const {
+    if (sector_size_ == kSectorSize) return write_all(file.get(), writes, options_.direct);
+    const auto whole = in_large_sectors(file_.get(), writes);
+    return whole ? write_all(file.get(), *whole, options_.direct) : whole.error();
+  }
+
   Result<> write_blocking(std::span<const NvmWrite> writes) {
     if (!is_accepted_ && found_size_ < size()) {
       if (const Result<> grown = grow(); !grown) return grown;
     }
-    if (const int error = write_all(file_.get(), writes, options_.direct)) {
+    if (const int error = write_to(file_, writes)) {
       const Error failure = failed("write", error).error();
       return fail(error == EIO || error == ENODATA ? Code::corrupt : failure.code, failure.message);
     }
     if (::fdatasync(file_.get()) != 0) return failed("write", errno);
     if (!is_accepted_.exchange(true)) {
-      if (const Result<> removed = remove_blank_mark(options_.path); !removed) return removed;
+      const Result<> marked = options_.device.empty() ? remove_blank_mark(options_.path)
+                                                      : write_device_note(options_.path, size());
+      if (!marked) return marked;
     }
     return still_exists();
   }
 
   // Through a descriptor without direct I/O, since a crash may have left the end anywhere.
   Result<> grow() const {
+    if (!options_.device.empty())
+      return extend_block_device(file_, options_.path, found_size_, size());
     const Fd buffered = reopen(file_, O_RDWR);
     if (!buffered) return failed("open", errno);
-    return extend_file(buffered, options_.path, found_size_, size());
+    return extend_file(buffered, options_.path, found_size_, size(), options_.direct);
   }
 
   Result<Bytes> read_with_zeros_added(uint64_t offset, uint64_t length) const {
@@ -222,7 +239,7 @@ class NvmFile final : public Nvm {
     struct statx about{};
     const int asked = ::statx(file_.get(), "", AT_EMPTY_PATH, STATX_NLINK, &about);
     if (asked != 0 || about.stx_nlink > 0) return {};
-    return fail(Code::lost, options_.path.native() + " has been deleted");
+    return fail(Code::lost, name_of(options_) + " has been deleted");
   }
 
   Task<> halt_once_deleted() {
@@ -249,7 +266,7 @@ class NvmFile final : public Nvm {
 
   Result<Bytes> read_blocking(uint64_t offset, uint64_t length) const {
     if (options_.direct) {
-      const SectorBuffer sectors(offset, length);
+      const SectorBuffer sectors(offset, length, sector_size_);
       return contents(sectors, read_fully(file_.get(), sectors.offset(), sectors.all()));
     }
     Bytes bytes(length, '\0');
@@ -289,7 +306,7 @@ class NvmFile final : public Nvm {
   }
 
   std::unexpected<Error> failed(const std::string& verb, int error) const {
-    return fail_errno("cannot " + verb + " " + options_.path.native(), error);
+    return fail_errno("cannot " + verb + " " + name_of(options_), error);
   }
 
   // The completion that a worker thread returns. It does not use the file, which may be closed.
@@ -302,6 +319,7 @@ class NvmFile final : public Nvm {
 
   LinuxLoop& loop_;
   const NvmFileOptions options_;
+  const uint64_t sector_size_;  // Of transfers. It is larger only for direct I/O to such a device.
   const Fd file_;
   const Fd uncached_;  // Opened once, so that a lack of descriptors sends no read to the cache.
   const uint64_t found_size_;
@@ -313,15 +331,38 @@ class NvmFile final : public Nvm {
   Scope scope_;
 };
 
-Result<> bypass_cache(int file, const std::filesystem::path& path) {
+// Returns the size of the sectors that it must then be read and written in.
+Result<uint64_t> bypass_cache(int file, const std::filesystem::path& path) {
   ::posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
-  const SectorBuffer probe(0, kSectorSize);
-  if (::fcntl(file, F_SETFL, ::fcntl(file, F_GETFL) | O_DIRECT) != 0 ||
-      ::pread(file, probe.all().data(), kSectorSize, kSectorSize) < 0) {
-    return fail(Code::invalid, "the disk under " + path.native() +
-                                   " has no direct I/O in 512-byte sectors; turn nvm_direct off");
+  if (::fcntl(file, F_SETFL, ::fcntl(file, F_GETFL) | O_DIRECT) == 0) {
+    for (const uint64_t size : {kSectorSize, kPageSize}) {
+      const SectorBuffer probe(size, size, size);
+      if (::pread(file, probe.all().data(), size, static_cast<off_t>(size)) >= 0 || errno != EINVAL)
+        return size;
+    }
   }
-  return {};
+  return fail(Code::invalid,
+              "the disk under " + path.native() +
+                  " has no direct I/O in sectors of up to 4 KiB; turn nvm_direct off");
+}
+
+Result<FoundStorage> open_storage(const NvmFileOptions& options) {
+  if (!options.device.empty()) return open_block_device(options.device, options.path, options.size);
+  if (size_in_device_note(options.path) > 0) {
+    return fail(Code::conflict,
+                "this node's NVM is a block device; set `nvm_device` again. To go on without all "
+                "that it holds, delete " +
+                    options.path.native());
+  }
+  Result<Fd> file = open_fixed_file(options.path, options.size, options.may_grow, options.direct);
+  if (!file) return fail(file);
+  struct stat found{};
+  if (::fstat(file->get(), &found) != 0)
+    return fail_errno("cannot examine " + options.path.native());
+  // Someone who wants a sparse file makes it beforehand, without any blocks.
+  const bool is_new =
+      found.st_blocks == 0 || ::access(blank_mark_of(options.path).c_str(), F_OK) == 0;
+  return FoundStorage{std::move(*file), static_cast<uint64_t>(found.st_size), is_new};
 }
 
 // A descriptor through which reads of whole pages show what the medium holds. Some file systems
@@ -332,10 +373,12 @@ Result<Fd> open_uncached(const Fd& file, const std::filesystem::path& path) {
   struct statfs system{};
   struct statx about{};
   if (::fstatfs(file.get(), &system) != 0 ||
-      ::statx(file.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &about) != 0) {
+      ::statx(file.get(), "", AT_EMPTY_PATH, STATX_TYPE | STATX_DIOALIGN, &about) != 0) {
     return fail_errno("cannot examine " + path.native());
   }
-  const bool cache_is_medium = system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC;
+  // A device's node is in a tmpfs too.
+  const bool cache_is_medium =
+      !S_ISBLK(about.stx_mode) && (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC);
   Fd uncached = reopen(file, cache_is_medium ? O_RDONLY : O_RDONLY | O_DIRECT);
   if (!uncached && errno != EINVAL) return fail_errno("cannot open " + path.native());
   const bool is_ignored = (about.stx_mask & STATX_DIOALIGN) != 0 ? about.stx_dio_offset_align == 0
@@ -349,24 +392,22 @@ Result<Fd> open_uncached(const Fd& file, const std::filesystem::path& path) {
 
 }  // namespace
 
-Result<std::unique_ptr<Nvm>> open_nvm_file(LinuxLoop& loop, const NvmFileOptions& options) {
-  Result<Fd> file = open_fixed_file(options.path, options.size, options.may_grow);
-  if (!file) return fail(file);
+Result<std::unique_ptr<Nvm>> open_nvm_file(LinuxLoop& loop, NvmFileOptions options) {
+  options.direct |= !options.device.empty();
+  Result<FoundStorage> found = open_storage(options);
+  if (!found) return fail(found);
+  const Fd& file = found->descriptor;
   // Updating the access time would make a read wait for the file system's own journal.
-  ::fcntl(file->get(), F_SETFL, O_NOATIME);
+  ::fcntl(file.get(), F_SETFL, O_NOATIME);
   // Readahead would fetch unrelated records, and into large folios.
-  ::posix_fadvise(file->get(), 0, 0, POSIX_FADV_RANDOM);
-  if (options.direct) {
-    if (const Result<> direct = bypass_cache(file->get(), options.path); !direct) {
-      return fail(direct);
-    }
-  }
-  Result<Fd> uncached = open_uncached(*file, options.path);
+  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+  const Result<uint64_t> sector_size =
+      options.direct ? bypass_cache(file.get(), name_of(options)) : kSectorSize;
+  if (!sector_size) return fail(sector_size);
+  Result<Fd> uncached = open_uncached(file, name_of(options));
   if (!uncached) return fail(uncached);
-  struct stat found{};
-  if (::fstat(file->get(), &found) != 0)
-    return fail_errno("cannot examine " + options.path.native());
-  return std::make_unique<NvmFile>(loop, options, std::move(*file), std::move(*uncached), found);
+  return std::make_unique<NvmFile>(loop, std::move(options), std::move(*found),
+                                   std::move(*uncached), *sector_size);
 }
 
 }  // namespace tierswap

@@ -3,6 +3,7 @@
 // and the grant, and appends, with no wait in between.
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "io/worker_scope.h"
@@ -28,7 +29,8 @@ bool is_relayed(const pb::Request& request);
 // Each connection's thread has one.
 class Prechecker {
  public:
-  Prechecker(Loop& loop, Signer& signer, uint64_t block_bytes)
+  // A disk that has grown keeps its block size, so `block_bytes` is zero until the disk is read.
+  Prechecker(Loop& loop, Signer& signer, const std::atomic<uint64_t>& block_bytes)
       : loop_(loop), signer_(signer), block_bytes_(block_bytes), workers_(loop) {}
   ~Prechecker() { workers_.close(); }
 
@@ -40,7 +42,7 @@ class Prechecker {
  private:
   Loop& loop_;
   Signer& signer_;
-  const uint64_t block_bytes_;
+  const std::atomic<uint64_t>& block_bytes_;
   std::map<std::string, std::deque<Promise<>>> turns_;  // By peer. Only the first may end.
   WorkerScope workers_;
 };

@@ -19,7 +19,8 @@ Task<> check(Prechecker& checker, pb::Request request, std::vector<uint64_t>& en
 TEST(Prechecking, KeepsTheOrderOfAPeersRequests) {
   TestPool pool(0);
   TestOwner owner(pool);
-  Prechecker checker(owner.computer.process, owner.computer.signer, kBlockSize);
+  const std::atomic<uint64_t> block_bytes = kBlockSize;
+  Prechecker checker(owner.computer.process, owner.computer.signer, block_bytes);
   std::vector<uint64_t> ended;
   Scope scope;
   for (uint64_t id = 0; id < 60; ++id) {

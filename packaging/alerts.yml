@@ -14,7 +14,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is still recovering. See HOST_RECOVERING, POOL_NODE_CATCHING_UP or POOL_DISK_FAILED."
+          summary: "{{ $labels.instance }} is still recovering, or its disk has failed. See HOST_RECOVERING, HOST_DISK_FAILED, POOL_NODE_CATCHING_UP or POOL_DISK_FAILED."
 
       - alert: TierswapEtcdLeaderless
         expr: etcd_server_has_leader{job="tierswap"} == 0
@@ -130,6 +130,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The NVM of {{ $labels.instance }} is full. See HOST_FILLING."
+
+      - alert: TierswapMemoryOverpromised
+        expr: tierswap_memory_promised_bytes > tierswap_memory_capacity_bytes
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The guests of {{ $labels.instance }} need more DRAM than it has. See MEMORY_OVERPROMISED."
 
       - alert: TierswapCorruption
         expr: increase(tierswap_corruptions_total[1h]) > 0

@@ -11,6 +11,7 @@ layer(rpc USES format io)
 layer(registry USES journal)
 layer(daemon USES io/linux registry)
 layer(api USES io/linux registry)
+layer(advice USES api)
 
 # The hypervisor's side of paged memory.
 layer(attach USES io/linux)
@@ -30,7 +31,7 @@ layer(host/shard USES host/mover host/recovery host/swap)
 layer(host/pager USES attach host/swap)
 layer(host/nbd USES attach host/swap)
 layer(host/config USES daemon host/swap)
-layer(host/daemon USES api host/config host/nbd host/pager host/shard launch)
+layer(host/daemon USES advice host/config host/nbd host/pager host/shard launch)
 
 # The pool node daemon.
 layer(pool/store USES journal)

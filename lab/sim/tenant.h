@@ -33,6 +33,9 @@ class Tenant {
 
   Memory& memory() { return *guest_->memory(); }  // While it has a memory guest.
   std::shared_ptr<Memory> shared_memory() { return guest_->memory(); }  // Likewise.
+  pb::GuestMemoryStatus pager_status() const {
+    return front_->pager->status();
+  }  // While it has one.
   std::optional<PageNo> unreadable_page() const;  // What its pager's status names.
   // All are zero without a memory guest. The minimum is the last that a pager has stated.
   uint32_t entitled_pages() const {

@@ -45,6 +45,9 @@ constexpr ProblemKind kHostDown{
     "Start it, or repair its network. Its guests wait for it. If it is dead for "
     "good, see `tierswap host rm`.",
     true};
+constexpr ProblemKind kHostDiskFailed{
+    "HOST_DISK_FAILED", "Mend the drive, or move the host's VMs away. It admits none meanwhile.",
+    true};
 constexpr ProblemKind kHostRecovering{
     "HOST_RECOVERING",
     "Bring back what it waits for, or retire a dead pool node with `tierswap pool rm`.", true};
@@ -108,9 +111,11 @@ constexpr ProblemKind kPagesLost{
     "swap disks as the runbook says, and start them again."};
 constexpr ProblemKind kCorruption{"CORRUPTION",
                                   "Check the node's media, and replace them if the count grows."};
+constexpr ProblemKind kMemoryOverpromised{
+    "MEMORY_OVERPROMISED",
+    "Move VMs away, as `tierswap host advise` says, or raise the host's cap."};
 constexpr ProblemKind kThrashing{
-    "THRASHING",
-    "Give it more memory with `tierswap vm set --resident`, or limit it with `--swap-rate`."};
+    "THRASHING", "See `tierswap host advise`, or limit it with `tierswap vm set --swap-rate`."};
 constexpr ProblemKind kWriteBudgetSpent{
     "WRITE_BUDGET_SPENT",
     "Give those VMs more memory, or move one away, or raise the host's `write_budget`."};
@@ -385,6 +390,12 @@ class ProblemFinder {
     if (exceeds(shard.local_record_bytes(), tuning::kHostFillingShare, shard.local_room_bytes())) {
       report(kHostFilling, format_size(shard.local_record_bytes()) + " of pages, with room for " +
                                format_size(shard.local_room_bytes()));
+    }
+    if (!shard.disk_fault().empty()) report(kHostDiskFailed, "its disk " + shard.disk_fault());
+    if (const auto& memory = shard.memory(); memory.promised_bytes() > memory.capacity_bytes()) {
+      report(kMemoryOverpromised, fmt::format("its guests need at least {}, and it has {}",
+                                              format_size(memory.promised_bytes()),
+                                              format_size(memory.capacity_bytes())));
     }
     examine(shard.recent());
     examine_guests(shard);

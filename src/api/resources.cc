@@ -24,6 +24,17 @@ double recent_stall(const pb::VmStatus& vm) {
   return std::min(1.0, seconds(Duration(vm.recent_wait_ns())) / seconds(kStallWindow));
 }
 
+double mean_stall(const pb::ShardStatus& shard) {
+  double total = 0;
+  double guests = 0;
+  for (const pb::VmStatus& vm : shard.vms()) {
+    if (!vm.in_use()) continue;
+    ++guests;
+    total += recent_stall(vm);
+  }
+  return guests == 0 ? 0 : total / guests;
+}
+
 bool is_thrashing(const pb::VmStatus& vm) {
   return vm.stall_cause() == pb::MEMORY || vm.stall_cause() == pb::LOCAL_NVM;
 }
@@ -113,7 +124,6 @@ Json host_json(uint32_t id, const pb::HostStatus& host) {
   uint64_t guests = 0;
   uint64_t quota_bytes = 0;
   uint64_t used_pages = 0;
-  double total_stall = 0;
   double worst_stall = 0;
   const pb::ShardStatus& shard = host.shard();
   if (!shard.serving()) waiting_for = shard.waiting_for();
@@ -123,12 +133,12 @@ Json host_json(uint32_t id, const pb::HostStatus& host) {
     used_pages += vm.local_pages() + vm.pool_pages();
     if (!vm.in_use()) continue;
     ++guests;
-    total_stall += recent_stall(vm);
     worst_stall = std::max(worst_stall, recent_stall(vm));
   }
   return {{"name", host_name(id)},
           {"serving", host.shard().serving()},
           {"waiting_for", waiting_for},
+          {"disk_fault", shard.disk_fault()},
           {"draining", host.draining()},
           {"vms", vms},
           {"vms_in_use", guests},
@@ -136,13 +146,15 @@ Json host_json(uint32_t id, const pb::HostStatus& host) {
           {"used_bytes", used_pages * kPageSize},
           {"room_bytes", host.room_bytes()},
           {"write_budget_bytes", shard.write_budget_bytes()},
+          {"memory_capacity_bytes", shard.memory().capacity_bytes()},
+          {"memory_promised_bytes", shard.memory().promised_bytes()},
           {"memory_entitled_bytes", shard.memory().entitled_bytes()},
           {"memory_cap_bytes", shard.memory().cap_bytes()},
           {"memory_budget_bytes", shard.memory().budget_bytes()},
           {"memory_held_bytes", shard.memory().held_bytes()},
           {"memory_owed_bytes", shard.memory().owed_bytes()},
           {"memory_spare_bytes", shard.memory().spare_bytes()},
-          {"mean_stall", guests == 0 ? 0 : total_stall / static_cast<double>(guests)},
+          {"mean_stall", mean_stall(shard)},
           {"worst_stall", worst_stall}};
 }
 

@@ -16,6 +16,7 @@ std::string nbd_uri(const std::string& vm, const std::string& socket);
 
 // The share of the last minute that the guest was seen waiting.
 double recent_stall(const pb::VmStatus& vm);
+double mean_stall(const pb::ShardStatus& shard);  // Of the VMs that have a guest.
 // Whether the guest is stalled by its own demand for pages, and not by a fault of the cluster.
 bool is_thrashing(const pb::VmStatus& vm);
 

@@ -17,6 +17,11 @@ struct Options {
   bool json = false;
 };
 
+const char* state_of(const Json& host) {
+  if (!host.value("disk_fault", "").empty()) return "failing";
+  return host.value("draining", false) ? "draining" : "serving";
+}
+
 void print_table(const Json& hosts) {
   static constexpr auto kRow = "{:<9} {:<9} {:>4} {:>9} {:>9} {:>9} {:>6} {:>6} {:>9} {:>9}\n";
   fmt::print(kRow, "HOST", "STATE", "VMS", "QUOTAS", "USED", "ROOM", "STALL", "WORST", "MEMORY",
@@ -32,10 +37,9 @@ void print_table(const Json& hosts) {
     const auto share = [&](const char* field) {
       return fmt::format("{:.1f}%", 100 * host.value(field, 0.0));
     };
-    fmt::print(kRow, name, host.value("draining", false) ? "draining" : "serving",
-               host.value("vms", 0), size("quota_bytes"), size("used_bytes"), size("room_bytes"),
-               share("mean_stall"), share("worst_stall"), size("memory_budget_bytes"),
-               size("memory_spare_bytes"));
+    fmt::print(kRow, name, state_of(host), host.value("vms", 0), size("quota_bytes"),
+               size("used_bytes"), size("room_bytes"), share("mean_stall"), share("worst_stall"),
+               size("memory_budget_bytes"), size("memory_spare_bytes"));
   }
 }
 

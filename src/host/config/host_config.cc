@@ -1,6 +1,7 @@
 #include "host/config/host_config.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include "base/limits.h"
 
@@ -10,6 +11,9 @@ namespace {
 constexpr uint32_t kMaxThreads = 64;
 // A page's location can name 2^23 extents, which have 2 MiB at most.
 constexpr uint64_t kMaxNvmBytes = 16 * 1024 * kGiB;
+// By default, one part in so many of the machine's DRAM is left for the kernel, the hypervisors and
+// the daemon. For Kestrel's hosts that is 21 GiB, of which page tables may take 7.
+constexpr uint64_t kMemoryPerReserve = 16;
 
 }  // namespace
 
@@ -20,10 +24,19 @@ std::optional<Sharing> parse_sharing(std::string_view name) {
   return std::nullopt;
 }
 
+uint64_t memory_for_guests(const HostConfig& config) {
+  const uint64_t physical = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
+  return config.memory > 0 ? std::min(config.memory, physical)
+                           : physical - physical / kMemoryPerReserve;
+}
+
 Settings settings_of(HostConfig& config) {
   return node_settings(config) +
          Settings{
              {"dram", &config.dram, "The size of the DRAM tier.", kRequired},
+             {"memory", &config.memory,
+              "The DRAM for paged guests and the DRAM tier together. 0: the machine's, less a "
+              "sixteenth."},
              {"secret", &config.secret, "32 random bytes that encrypt every page. Back them up.",
               kRequired},
              {"sockets", &config.sockets,
@@ -73,6 +86,9 @@ Result<> check(const HostConfig& config) {
   if (config.nvm > kMaxNvmBytes) return fail(Code::invalid, "`nvm` must be at most 16TiB");
   if (config.write_budget != 0 && config.write_budget < kGiB)
     return fail(Code::invalid, "`write_budget` is for a whole day, and must be 0 or at least 1GiB");
+  if (config.memory != 0 && config.memory < config.dram + kMiB)
+    return fail(Code::invalid,
+                "`memory` includes the DRAM tier, so it must exceed `dram`, or be 0");
   if (!(config.overbook >= 1)) return fail(Code::invalid, "`overbook` must be 1 or more");
   if (!(config.overcommit >= 1)) return fail(Code::invalid, "`overcommit` must be 1 or more");
   if (!(config.stall_target > 0 && config.stall_target < 1)) {

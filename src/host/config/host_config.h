@@ -12,6 +12,7 @@ inline constexpr size_t kSecretBytes = 32;
 
 struct HostConfig : StorageConfig {
   uint64_t dram = 0;
+  uint64_t memory = 0;
   std::filesystem::path secret;
   std::filesystem::path sockets;
   // Lets hypervisors run as another user than the daemon, and changes no speed that was measured.
@@ -45,6 +46,7 @@ struct HostConfig : StorageConfig {
 };
 
 std::optional<Sharing> parse_sharing(std::string_view name);
+uint64_t memory_for_guests(const HostConfig& config);  // `memory`, or its default on this machine.
 Settings settings_of(HostConfig& config);
 Result<> check(const HostConfig& config);
 

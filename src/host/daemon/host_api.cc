@@ -155,6 +155,7 @@ Task<Result<Json>> HostApi::route(std::string method, std::string path, Argument
   if (call == "GET /") co_return Json{{"versions", {"v1"}}};
   if (call == "GET /v1/host") co_return co_await show_host(std::move(arguments));
   if (call == "PATCH /v1/host") co_return co_await set_host(std::move(arguments));
+  if (call == "GET /v1/advice") co_return co_await give_advice(std::move(arguments));
   if (call == "GET /v1/vms") co_return co_await list_vms(std::move(arguments));
   if (call == "POST /v1/vms") co_return co_await add_vm(std::move(arguments));
   if (constexpr std::string_view kVms = "/v1/vms/"; path.starts_with(kVms)) {
@@ -186,6 +187,13 @@ Task<Result<Json>> HostApi::set_host(Arguments arguments) {
   if (done && draining) done = co_await control_.set_draining(*draining);
   if (!done) co_return fail(done);
   co_return Json::object();
+}
+
+Task<Result<Json>> HostApi::give_advice(Arguments arguments) {
+  if (const Result<> valid = arguments.check(); !valid) co_return fail(valid);
+  const Result<HostStatuses> loads = co_await poll_loads_();
+  if (!loads) co_return fail(loads);
+  co_return advice_json(advise(*loads));
 }
 
 // Never a part of the list, which a scheduler would take for the loss of the other VMs.

@@ -3,7 +3,7 @@
 // loop.
 #pragma once
 
-#include "api/resources.h"
+#include "advice/advice.h"
 #include "host/daemon/host_control.h"
 #include "io/linux/https_server.h"
 
@@ -11,7 +11,11 @@ namespace tierswap {
 
 class HostApi {
  public:
+  using PollLoads = std::function<Task<Result<HostStatuses>>()>;
+
   HostApi(uint32_t host, HostControl& control) : host_(host), control_(control) {}
+  // Call it before the first request. The network that it needs is made after the API.
+  void poll_loads_with(PollLoads poll) { poll_loads_ = std::move(poll); }
 
   Task<HttpAnswer> handle(HttpRequest request);
 
@@ -21,6 +25,7 @@ class HostApi {
   Task<Result<api::Json>> route(std::string method, std::string path, Arguments arguments);
   Task<Result<api::Json>> show_host(Arguments arguments);
   Task<Result<api::Json>> set_host(Arguments arguments);
+  Task<Result<api::Json>> give_advice(Arguments arguments);
   Task<Result<api::Json>> list_vms(Arguments arguments);
   Task<Result<api::Json>> show_vm(std::string name, Arguments arguments);
   Task<Result<api::Json>> add_vm(Arguments arguments);
@@ -29,6 +34,7 @@ class HostApi {
 
   uint32_t host_;
   HostControl& control_;
+  PollLoads poll_loads_;
 };
 
 }  // namespace tierswap

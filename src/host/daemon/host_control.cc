@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "advice/advice.h"
 #include "base/size.h"
 #include "daemon/files.h"
 #include "host/daemon/tuning.h"
@@ -48,6 +49,11 @@ Task<pb::Reply> HostControl::handle(std::string caller, pb::Request request) {
   if (may_manage(caller) && request.has_status()) {
     pb::Reply reply;
     *reply.mutable_host_status() = co_await status();
+    co_return reply;
+  }
+  if (request.has_host_load() && caller.starts_with("host/")) {
+    pb::Reply reply;
+    *reply.mutable_host_status() = load_in(co_await status());
     co_return reply;
   }
   if (caller == "admin" && request.has_override_start()) {
@@ -115,7 +121,8 @@ Task<pb::HostStatus> HostControl::status() {
     *vm.mutable_sockets() = socket_paths(config_.socket_folder(), vm.spec());
   }
   host.set_draining(registration_.is_draining());
-  if (!host.draining() && check_serving(host) && check_room_for_clients(host))
+  if (!host.draining() && check_serving(host) && check_disk_works(host) &&
+      check_room_for_clients(host))
     host.set_room_bytes(host.shard().room_bytes());
   co_return host;
 }
@@ -159,6 +166,7 @@ Task<Result<pb::Reply>> HostControl::add_vm(pb::VmSpec spec, pb::HostStatus now,
   }
   if (const Result<> in_order = take_turn(spec.name(), sent); !in_order) co_return fail(in_order);
   if (const Result<> open = co_await registration_.check_admits_vms(); !open) co_return fail(open);
+  if (const Result<> works = check_disk_works(now); !works) co_return fail(works);
   if (const Result<> room = check_room_for_clients(now); !room) co_return fail(room);
   const auto paths = co_await shard_.add_vm(std::move(spec));
   if (!paths) co_return fail(paths);
@@ -199,6 +207,12 @@ Task<Result<pb::Reply>> HostControl::set_vm(pb::VmLimits limits, pb::HostStatus 
   const Result<> set = co_await shard_.set_vm(std::move(limits));
   if (!set) co_return fail(set);
   co_return pb::Reply();
+}
+
+Result<> HostControl::check_disk_works(const pb::HostStatus& now) const {
+  if (now.shard().disk_fault().empty()) return {};
+  return fail(Code::no_space, fmt::format("the disk of {} {}; use another host",
+                                          host_name(config_.id), now.shard().disk_fault()));
 }
 
 // Each VM is charged the most that its clients can hold, so that all VMs can reach that at once.

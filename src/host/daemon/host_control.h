@@ -60,6 +60,7 @@ class HostControl {
   void note_change(const std::string& vm, std::optional<RequestTime> sent);
   Task<Result<pb::Reply>> set_vm(pb::VmLimits limits, pb::HostStatus now,
                                  std::optional<RequestTime> sent);
+  Result<> check_disk_works(const pb::HostStatus& now) const;
   Result<> check_room_for_clients(const pb::HostStatus& now) const;
   Result<pb::VmStatus> locate(const pb::HostStatus& now, const std::string& name,
                               uint64_t id = 0) const;

@@ -49,7 +49,11 @@ void add_vm(MetricSet& metrics, const pb::VmStatus& vm) {
 void add_memory(MetricSet& metrics, const Labels& labels, const pb::MemoryBudgetStatus& memory) {
   metrics.number("memory_budget_bytes", "The most DRAM that paged guests and the DRAM tier hold.",
                  labels, memory.budget_bytes());
-  metrics.number("memory_held_bytes", "What they hold of it.", labels, memory.held_bytes());
+  metrics.number("memory_capacity_bytes", "The DRAM that they may have.", labels,
+                 memory.capacity_bytes());
+  metrics.number("memory_promised_bytes", "The sum of their minimums.", labels,
+                 memory.promised_bytes());
+  metrics.number("memory_held_bytes", "What they hold.", labels, memory.held_bytes());
   metrics.number("memory_owed_bytes", "What they must give back before a lower budget is in force.",
                  labels, memory.owed_bytes());
   metrics.number("memory_spare_bytes", "What they could do without, within the stall target.",
@@ -141,7 +145,7 @@ HealthReport health_report(const pb::HostStatus& host, bool each_vm, MetricSet m
   if (each_vm) {
     for (const pb::VmStatus& vm : shard.vms()) add_vm(metrics, vm);
   }
-  return metrics.report("");
+  return metrics.report(shard.disk_fault().empty() ? "" : "its disk " + shard.disk_fault());
 }
 
 }  // namespace tierswap

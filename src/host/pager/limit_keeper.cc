@@ -36,19 +36,23 @@ void LimitKeeper::set_limit(uint32_t pages) {
   memory_.note_limit(pages);
 }
 
-void LimitKeeper::describe(MemoryShare& share) const {
-  const int64_t pages = frames_.pages();
-  const int64_t entitlement = std::min<int64_t>(limits_.entitlement, pages);
-  const auto quota = static_cast<int64_t>(space_.spec().quota_bytes() / kPageSize);
+void ResidentLimits::describe(MemoryShare& share, int64_t pages, uint64_t quota_bytes,
+                              Sharing sharing) const {
+  const int64_t entitled = std::min<int64_t>(entitlement, pages);
+  const auto quota = static_cast<int64_t>(quota_bytes / kPageSize);
   const int64_t slack = tuning::kMinQuotaSlackPages + pages / tuning::kPagesPerLenderQuotaSlack;
-  const int64_t least = std::max<int64_t>(
-      {limits_.minimum != 0 ? limits_.minimum : entitlement / tuning::kEntitlementPerMinimum,
-       quota < pages ? pages - quota + slack : 0, tuning::kMinResidentPages});
-  const int64_t most = limits_.maximum != 0 ? limits_.maximum : pages;
-  share.entitlement = entitlement;
-  share.minimum = sharing_ == Sharing::all ? std::min(least, entitlement) : entitlement;
-  share.maximum = sharing_ == Sharing::none ? entitlement : std::clamp(most, entitlement, pages);
-  share.weight = limits_.weight > 0 ? limits_.weight : 1;
+  const int64_t least =
+      std::max<int64_t>({minimum != 0 ? minimum : entitled / tuning::kEntitlementPerMinimum,
+                         quota < pages ? pages - quota + slack : 0, tuning::kMinResidentPages});
+  const int64_t most = maximum != 0 ? maximum : pages;
+  share.entitlement = entitled;
+  share.minimum = sharing == Sharing::all ? std::min(least, entitled) : entitled;
+  share.maximum = sharing == Sharing::none ? entitled : std::clamp(most, entitled, pages);
+  share.weight = weight > 0 ? weight : 1;
+}
+
+void LimitKeeper::describe(MemoryShare& share) const {
+  limits_.describe(share, frames_.pages(), space_.spec().quota_bytes(), sharing_);
 }
 
 pb::GuestMemoryStatus LimitKeeper::status() const {

@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "format/histogram.h"
+#include "host/shard/tuning.h"
 #include "host/store/capacity.h"
 
 namespace tierswap {
@@ -73,6 +74,8 @@ pb::ShardStatus Reporter::status(const PoolLinks& links, const Admission& admiss
   status.set_journal_bytes((journal_.extent_count() - journal_.data_extents()) *
                            journal_.extent_bytes());
   status.set_room_bytes(admission.room_bytes());
+  if (journal_.persisting_since() < loop_.now() - tuning::kHostDiskHangsAfter)
+    status.set_disk_fault("does not finish a write");
   add_tiers(links, status);
   add_counts(status);
   *status.mutable_recent() = recent();

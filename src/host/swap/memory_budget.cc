@@ -1,8 +1,11 @@
 #include "host/swap/memory_budget.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "base/limits.h"
+#include "base/size.h"
 #include "host/swap/tuning.h"
 
 namespace tierswap {
@@ -36,6 +39,33 @@ void MemoryBudget::Membership::update() {
   budget_.fit();
 }
 
+// libvirt reverts a domain to a snapshot by starting a new QEMU. That takes the old one's place
+// even on a host that has promised too much, which is then no worse off than before.
+Result<> MemoryBudget::Reservation::check(int64_t pages) const {
+  const int64_t capacity = budget_.capacity();
+  const int64_t left = std::max<int64_t>(capacity - budget_.promised() + pages_, 0);
+  if (capacity == 0 || pages <= std::max(pages_, left)) return {};
+  if (const auto ended = budget_.just_ended_.find(guest_); ended != budget_.just_ended_.end()) {
+    const auto [had, when] = ended->second;
+    if (pages <= had && budget_.loop_.now() < when + tuning::kGuestRestartTime) return {};
+  }
+  return fail(
+      Code::no_space,
+      fmt::format("{} needs at least {} of DRAM, and its host has {} of {} left to promise; "
+                  "use another host, or lower its entitlement and raise its quota",
+                  guest_, format_size(pages * kPageSize), format_size(left * kPageSize),
+                  format_size(capacity * kPageSize)));
+}
+
+void MemoryBudget::Reservation::set(int64_t pages) {
+  if (pages > pages_) budget_.just_ended_.clear();
+  budget_.reserved_ += pages - std::exchange(pages_, pages);
+}
+
+void MemoryBudget::Reservation::note_guest_left() {
+  budget_.just_ended_[guest_] = {pages_, budget_.loop_.now()};
+}
+
 MemoryBudget::MemoryBudget(Loop& loop, Sharing sharing, uint64_t in_force_bytes,
                            std::function<void(uint64_t)> save)
     : loop_(loop),
@@ -48,8 +78,23 @@ MemoryBudget::MemoryBudget(Loop& loop, Sharing sharing, uint64_t in_force_bytes,
 
 void MemoryBudget::set_cap(uint64_t pages) {
   cap_ = static_cast<int64_t>(pages);
+  just_ended_.clear();
   fit();
   changed_.notify();
+}
+
+void MemoryBudget::set_dram(uint64_t pages) { dram_ = static_cast<int64_t>(pages); }
+
+int64_t MemoryBudget::capacity() const {
+  return cap_ > 0 && dram_ > 0 ? std::min(cap_, dram_) : std::max(cap_, dram_);
+}
+
+int64_t MemoryBudget::promised() const {
+  int64_t pages = reserved_;
+  for (const Membership* member : members_) {
+    if (!member->user_.is_guest()) pages += described(*member).minimum;
+  }
+  return pages;
 }
 
 pb::MemoryBudgetStatus MemoryBudget::status(double stall_target) {
@@ -67,6 +112,9 @@ pb::MemoryBudgetStatus MemoryBudget::status(double stall_target) {
   pb::MemoryBudgetStatus status;
   status.set_entitled_bytes(entitled * kPageSize);
   status.set_cap_bytes(cap_ * kPageSize);
+  status.set_capacity_bytes(capacity() * kPageSize);
+  status.set_promised_bytes(promised() * kPageSize);
+  status.set_stall_target(stall_target);
   status.set_budget_bytes(in_force_ * kPageSize);
   status.set_owed_bytes(owed * kPageSize);
   status.set_held_bytes(held * kPageSize);
@@ -91,8 +139,8 @@ int64_t MemoryBudget::sum_of(int64_t MemoryShare::* field) const {
 // Absentees may hold all of the budget in force that the members do not. So under a cap, a new
 // entitlement brings only what the cap leaves beyond that budget.
 int64_t MemoryBudget::brought_by(int64_t more_entitlement) const {
-  if (cap_ == 0) return more_entitlement;
-  const int64_t room = std::max(cap_, sum_of(&MemoryShare::minimum)) - in_force_;
+  if (capacity() == 0 || (cap_ == 0 && more_entitlement < 0)) return more_entitlement;
+  const int64_t room = std::max(capacity(), sum_of(&MemoryShare::minimum)) - in_force_;
   return std::max<int64_t>(std::min(more_entitlement, room), 0);
 }
 
@@ -105,7 +153,7 @@ int64_t MemoryBudget::total() const {
     const bool is_early = loop_.now() < last_return_ + tuning::kLenderReturnTimeout;
     total = is_early ? allowance_ : std::min(entitlements, allowance_);
   }
-  return cap_ > 0 ? std::min(total, std::max(cap_, minimums)) : total;
+  return capacity() > 0 ? std::min(total, std::max(capacity(), minimums)) : total;
 }
 
 int64_t MemoryBudget::granted() const {

@@ -1,6 +1,6 @@
 // The DRAM that a shard's paged guests and its DRAM tier share: the sum of their entitlements, or
-// the operator's cap if that is less. It asks the balancer for targets, and carries them out. The
-// shard owns it, and only its loop may use it.
+// the host's DRAM or the operator's cap if that is less. It asks the balancer for targets, and
+// carries them out. The shard owns it, and only its loop may use it.
 //
 // Invariant: the users and the absentees never hold more than the budget in force. A limit is
 // raised only with frames that another user has really given up. A higher budget comes into force
@@ -10,7 +10,9 @@
 
 #include <functional>
 #include <list>
+#include <map>
 
+#include "base/result.h"
 #include "format/status.pb.h"
 #include "host/placement/balancer.h"
 #include "io/signal.h"
@@ -74,6 +76,27 @@ class MemoryBudget {
     MemoryBudget& budget_;
   };
 
+  // A guest's minimum, set aside from its admission until it has exited. That is longer than its
+  // Membership lasts, so guests that start together or attach again cannot be promised the same
+  // DRAM.
+  class Reservation {
+   public:
+    Reservation(MemoryBudget& budget, std::string guest)
+        : budget_(budget), guest_(std::move(guest)) {}
+    Reservation(const Reservation&) = delete;
+    ~Reservation() { set(0); }
+
+    // Whether it may become this large.
+    Result<> check(int64_t pages) const;
+    void set(int64_t pages);
+    void note_guest_left();  // It may have exited, and a namesake may soon take its place.
+
+   private:
+    MemoryBudget& budget_;
+    std::string guest_;
+    int64_t pages_ = 0;
+  };
+
   // Guests outlive the daemon, so the budget in force must too. `in_force_bytes` is the last one
   // that an earlier daemon passed to `save`, which may be empty.
   MemoryBudget(Loop& loop, Sharing sharing, uint64_t in_force_bytes = 0,
@@ -82,11 +105,14 @@ class MemoryBudget {
   Sharing sharing() const { return sharing_; }
   // Zero lifts the cap. The users' minimums hold even if they add up to more.
   void set_cap(uint64_t pages);
+  void set_dram(uint64_t pages);  // What the machine has for them. Call it before any guest joins.
   pb::MemoryBudgetStatus status(double stall_target);
 
  private:
   static MemoryShare described(const Membership& member);
   int64_t sum_of(int64_t MemoryShare::* field) const;
+  int64_t capacity() const;  // Zero if there is no limit.
+  int64_t promised() const;
   int64_t brought_by(int64_t more_entitlement) const;
   int64_t total() const;  // What the members are to hold between them.
   int64_t granted() const;
@@ -102,6 +128,10 @@ class MemoryBudget {
   int64_t in_force_;
   std::function<void(uint64_t)> save_;
   int64_t cap_ = 0;
+  int64_t dram_ = 0;
+  int64_t reserved_ = 0;
+  // The guests that have left since any reservation grew or the cap changed: their own, and when.
+  std::map<std::string, std::pair<int64_t, Time>> just_ended_;
   std::list<Membership*> members_;
   uint32_t absentees_ = 0;
   int64_t allowance_ = 0;  // The part of the budget that no absentee can be holding.

@@ -11,6 +11,8 @@ constexpr Duration kBalancingInterval = 100ms;
 constexpr Duration kGrantInterval = 15ms;
 // After a restart, guests attach again within this time of each other, unless they are stopped.
 constexpr Duration kLenderReturnTimeout = 5s;
+// A guest that starts this soon after one of its name has ended is taken for the same.
+constexpr Duration kGuestRestartTime = 10s;
 
 // A guest is stalled while its waits exceed both of these shares, each averaged over the time
 // beside it. The first is Kestrel's bound for the 99th-percentile VM, which a sound fleet has

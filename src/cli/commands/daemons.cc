@@ -1,4 +1,5 @@
 #include "cli/commands/add_node.h"
+#include "cli/commands/advise.h"
 #include "cli/commands/drain_host.h"
 #include "cli/commands/list_hosts.h"
 #include "cli/commands/override_start.h"
@@ -27,6 +28,7 @@ const Command kDaemons([](CLI::App& program) {
       "Without a pool, so can new ones if etcd goes back, unless that disk is wiped");
   define_host_add(host).group("Subcommands");
   define_host_ls(host).group("Subcommands");
+  define_host_advise(host).group("Subcommands");
   define_host_set(host).group("Subcommands");
   define_host_drain(host).group("Subcommands");
   define_host_rm(host).group("Subcommands");

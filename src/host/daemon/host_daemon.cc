@@ -13,6 +13,7 @@
 #include "host/daemon/host_control.h"
 #include "host/daemon/host_metrics.h"
 #include "host/daemon/launch_server.h"
+#include "host/daemon/load_poll.h"
 #include "host/daemon/tuning.h"
 #include "host/daemon/vm_sockets.h"
 #include "registry/registry.h"
@@ -102,6 +103,7 @@ Result<> run_host(const HostConfig& config, const std::filesystem::path& config_
   const auto network = make_tls_network(
       loop, config.tls, {.accept_http = std::bind_front(&HttpsServer::accept, &api_server)});
   if (!network) return fail(network);
+  api.poll_loads_with([&] { return poll_loads(loop, **network, **etcd); });
   Server server(loop, **network, std::bind_front(answer, std::ref(keys), std::ref(control)));
   if (Result<> listening = server.listen(config.listen); !listening) return listening;
   const auto metrics_server = MetricsServer::open(loop, config.metrics, [&] {

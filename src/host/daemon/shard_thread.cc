@@ -31,8 +31,7 @@ ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, Hyperviso
 
 // Nothing posted to the loop runs before the shard exists.
 void ShardThread::run(ShardOptions options) {
-  const auto real =
-      RealMachine::open(loop_, config_, host_name(config_.id), io_threads(), /*nvm_may_grow=*/true);
+  const auto real = RealMachine::open(loop_, config_, host_name(config_.id), io_threads());
   if (!real) {
     std::ignore = loop_.halt(real.error().message);
     return;
@@ -50,6 +49,8 @@ void ShardThread::run(ShardOptions options) {
                              spdlog::warn(saved.error().message);
                          },
                      .on_recovery = [this, owner] { return sockets_.turn_away_arrivals(owner); }});
+  shard_->set_dram(memory_for_guests(config_));
+  disk_probe_.emplace(loop_, real->machine().nvm);
   jobs_.spawn(serve(owner));
   loop_.run();
 }
@@ -118,6 +119,7 @@ Task<> ShardThread::relay(Task<T> job, Promise<T> done) {
 
 pb::ShardStatus ShardThread::status_on_shard() {
   pb::ShardStatus status = shard_->status();
+  if (status.disk_fault().empty()) status.set_disk_fault(disk_probe_->fault());
   for (pb::VmStatus& vm : *status.mutable_vms()) {
     const std::string& name = vm.spec().name();
     vm.set_cut_off(sockets_.is_cut_off(name));

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "daemon/files.h"
+#include "host/daemon/disk_probe.h"
 #include "host/daemon/vm_sockets.h"
 #include "host/shard/shard.h"
 
@@ -70,6 +71,7 @@ class ShardThread {
   VmSockets sockets_;
   NumberFile budget_file_;
   std::optional<Shard> shard_;
+  std::optional<DiskProbe> disk_probe_;
   Scope jobs_;
 
   std::thread thread_;

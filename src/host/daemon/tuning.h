@@ -65,4 +65,7 @@ constexpr Duration kTicketLifetime = 120s;
 // node on the same machine.
 constexpr int kHostNice = -10;
 
+// Advice leaves out a host that has not told its load within this time.
+constexpr Duration kLoadPollTimeout = 5s;
+
 }  // namespace tierswap::tuning

@@ -54,8 +54,14 @@ void fit_to_quota(LinuxGuestMemory& memory, const pb::VmSpec& vm) {
   memory.set_limits(limits);
 }
 
+// A libvirt domain keeps this name from one of its VMs to the next.
+std::string guest_name(const pb::VmSpec& vm) {
+  return vm.name().substr(0, vm.name().find(kTransientMark));
+}
+
 // The lock file is empty unless the swap space may hold a guest's pages. So while a guest lives, a
 // non-empty file shows that the VM is memory, even if `is_memory` was lost with the host's disk.
+// It holds the guest's minimum, which the next daemon reserves until the guest attaches again.
 class Endpoint final : public MemoryEndpoint {
  public:
   Endpoint(LinuxLoop& loop, MemoryBackend backend, VmMode& mode,
@@ -69,6 +75,8 @@ class Endpoint final : public MemoryEndpoint {
         changed_(loop) {
     const bool had_guest = ::lseek(lock_.get(), 0, SEEK_END) > 0;
     if (had_guest) mode_.recall_as_memory();
+    if (int64_t pages = 0; ::pread(lock_.get(), &pages, sizeof pages, 0) == sizeof pages)
+      reservation_.set(pages);
     if (had_guest || (mode_.is_memory() && backend_.space.used_pages() > 0)) {
       releasing_.emplace().spawn(release_pages());
     }
@@ -85,6 +93,11 @@ class Endpoint final : public MemoryEndpoint {
   Task<Result<>> set_limits(pb::VmLimits changes, Task<Result<>> set_quota) override {
     const Result<ResidentLimits> wanted = check_limits(changes);
     if (!wanted) co_return fail(wanted);
+    if (guest_ != nullptr) {
+      const int64_t minimum = minimum_of(guest_->memory, *wanted, changes.quota_bytes());
+      if (const Result<> fits = reservation_.check(minimum); !fits) co_return fits;
+      reserve(std::max(minimum, minimum_of(guest_->memory)));
+    }
     // A crash may leave the old quota or the new one. The higher entitlement works with both.
     const ResidentLimits before = limits();
     if (guest_ != nullptr && wanted->entitlement > before.entitlement) {
@@ -97,6 +110,7 @@ class Endpoint final : public MemoryEndpoint {
     if (guest_ == nullptr) co_return result;
     guest_->memory.set_limits(result ? *wanted : before);
     if (result) guest_->pager.set_limits(*wanted);
+    reserve(minimum_of(guest_->memory));
     co_return result;
   }
 
@@ -118,6 +132,20 @@ class Endpoint final : public MemoryEndpoint {
 
   ResidentLimits limits() const {
     return guest_ != nullptr ? guest_->memory.limits() : ResidentLimits();
+  }
+
+  int64_t minimum_of(const LinuxGuestMemory& memory, ResidentLimits limits, uint64_t quota) const {
+    MemoryShare share;
+    limits.describe(share, memory.pages(), quota, backend_.budget.sharing());
+    return share.minimum;
+  }
+  int64_t minimum_of(const LinuxGuestMemory& memory) const {
+    return minimum_of(memory, memory.limits(), backend_.space.spec().quota_bytes());
+  }
+
+  void reserve(int64_t pages) {
+    reservation_.set(pages);
+    std::ignore = ::pwrite(lock_.get(), &pages, sizeof pages, 0);
   }
 
   // Returns the guest's new limits, if it can work within them.
@@ -177,6 +205,8 @@ class Endpoint final : public MemoryEndpoint {
         Pager::admit(backend_.space.spec(), (*memory)->pages(), (*memory)->limits().entitlement,
                      is_running ? clients.pages_admitted(*process) : 0);
     if (!admitted) co_return admitted;
+    if (const Result<> fits = reservation_.check(minimum_of(**memory)); !fits && !is_running)
+      co_return fits;
     // Any other error would stop a guest that is attaching again.
     if (const Result<> saved = clients.set_guest(*process, (*memory)->pages()); !saved)
       co_return fail(Code::unreachable, saved.error().message);
@@ -185,7 +215,8 @@ class Endpoint final : public MemoryEndpoint {
 
     mode_.take_as_memory();
     releasing_.reset();
-    std::ignore = ::ftruncate(lock_.get(), 1);
+    std::ignore = ::ftruncate(lock_.get(), sizeof(int64_t));
+    reserve(minimum_of(**memory));
     const PageRange may_be_huge{0, (*memory)->pages_per_huge_page() ? (*memory)->pages() : 0};
     attach::send_notice(socket, attach::Notice{attach::Notice::Kind::admitted, may_be_huge});
     {
@@ -221,11 +252,13 @@ class Endpoint final : public MemoryEndpoint {
 
   // Frees a departed guest's pages, but not while it holds the lock, since it may attach again.
   Task<> release_pages() {
+    reservation_.note_guest_left();
     if (attach::is_locked(lock_)) {
       const MemoryBudget::Absentee absent(backend_.budget);
       while (attach::is_locked(lock_)) co_await loop_.sleep(tuning::kGuestLockPollInterval);
     }
     ::unlink(attach::versions_path(path_).c_str());
+    reservation_.set(0);
     co_await release_guest_pages(loop_, backend_.space);
     std::ignore = ::ftruncate(lock_.get(), 0);
   }
@@ -238,6 +271,7 @@ class Endpoint final : public MemoryEndpoint {
   std::unique_ptr<UnixListener> listener_;
   std::string path_;
   Fd lock_;
+  MemoryBudget::Reservation reservation_{backend_.budget, guest_name(backend_.space.spec())};
   Guest* guest_ = nullptr;
   bool changing_limits_ = false;
   size_t connections_ = 0;

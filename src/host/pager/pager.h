@@ -17,6 +17,8 @@ namespace tierswap {
 // What an operator grants a guest, in pages.
 struct ResidentLimits {
   static bool is_weight(double weight) { return weight >= 0.01F && weight <= 100; }
+  // Sets the bounds that are in force for a guest of this size and quota, on such a host.
+  void describe(MemoryShare& share, int64_t pages, uint64_t quota_bytes, Sharing sharing) const;
 
   uint32_t entitlement = 0;
   // These three matter only where memory is shared. Zero stands for the default.

@@ -859,6 +859,8 @@ pb::PageMap Shard::map_of(const std::string& vm,
 
 void Shard::set_memory_cap(uint64_t bytes) { parts_->budget.set_cap(bytes / kPageSize); }
 
+void Shard::set_dram(uint64_t bytes) { parts_->budget.set_dram(bytes / kPageSize); }
+
 uint64_t Shard::dram_tier_bytes() const { return parts_->dram.used_bytes(); }
 
 pb::ShardStatus Shard::status() const {

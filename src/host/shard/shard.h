@@ -54,6 +54,7 @@ class Shard {
                            std::optional<uint64_t> swap_rate_bytes = {});
 
   void set_memory_cap(uint64_t bytes);  // See MemoryBudget::set_cap().
+  void set_dram(uint64_t bytes);        // See MemoryBudget::set_dram().
 
   pb::ShardStatus status() const;
   // Of an open VM. `in_guest` says which pages a memory guest holds.

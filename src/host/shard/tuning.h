@@ -79,6 +79,13 @@ constexpr Duration kSlowReadTime = 2ms;
 // A commit that takes this long shows a slow disk, and one sync that takes this long a hung one.
 constexpr Duration kSlowCommitTime = 500ms;
 constexpr Duration kHungSyncTime = 5s;
+// After an access has taken this long, the disk counts as failed, and the host admits no VM.
+constexpr Duration kHostDiskHangsAfter = 10s;
+// The daemon reads a random block this often. If that fails it reads a sample, in which so many
+// failures show a failing disk.
+constexpr Duration kHostDiskProbeInterval = 1s;
+constexpr int kHostDiskSampleReads = 32;
+constexpr int kHostDiskSampleFailures = 3;
 // A large free works in slices: it clears so many pages or skips so many unused ones, and yields
 // after so many slices. Larger values make it faster, and other VMs' faults wait longer.
 constexpr uint32_t kFreeSlicePages = 512;

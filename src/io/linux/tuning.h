@@ -68,6 +68,10 @@ constexpr Duration kNvmLockTimeout = 2s;
 // A new file is zeroed in writes of this size. That also sets the size of the page cache's folios,
 // and larger folios make later small writes slower.
 constexpr uint64_t kZeroFillWriteBytes = 64 * kKiB;
+// A file that is to bypass the page cache has at most this much in it, while it is written out.
+constexpr uint64_t kMaxCachedZeroBytes = 64 * kMiB;
+// A new block device is checked for zeros in reads of this size.
+constexpr uint64_t kDeviceScanBytes = 8 * kMiB;
 
 // ---- TLS.
 

@@ -199,7 +199,8 @@ struct Manager {
 
 Journal::Options journal_options(const PoolNodeOptions& options, uint64_t nvm_bytes) {
   return {.label = options.cluster + "/" + node_name(options.id),
-          .extent_bytes = pool_extent_bytes(nvm_bytes)};
+          .extent_bytes = pool_extent_bytes(nvm_bytes),
+          .may_grow = true};
 }
 
 struct PoolNode::Parts {
@@ -227,6 +228,7 @@ struct PoolNode::Parts {
   DiskCheck disk_check;
   std::unique_ptr<Manager> manager;
   std::atomic<bool> serves_reads_off_loop = false;  // No reply need say that it is starting.
+  std::atomic<uint64_t> block_bytes = 0;            // See Prechecker.
   std::unique_ptr<Server> server;
   bool has_read_disk = false;
   bool has_started = false;
@@ -339,7 +341,7 @@ class PoolNode::ConnectionHandler {
         parts_(*node.parts_),
         on_loop_(std::move(on_loop)),
         reader_(thread, parts_.state, parts_.store, parts_.machine.nvm.reader_for(thread)),
-        prechecker_(thread, parts_.machine.signer, pool_extent_bytes(parts_.machine.nvm.size())) {}
+        prechecker_(thread, parts_.machine.signer, parts_.block_bytes) {}
 
   Task<pb::Reply> answer(std::string caller, pb::Request request) {
     if (request.has_read_segment() && !request.has_relay() && parts_.serves_reads_off_loop &&
@@ -367,7 +369,7 @@ PoolNode::~PoolNode() { parts_->server.reset(); }
 
 Task<Result<>> PoolNode::start() {
   auto& [machine, options, state, journal, store, disk_check, manager, serves_reads_off_loop,
-         server, has_read_disk, has_started, started_at, scope] = *parts_;
+         block_bytes, server, has_read_disk, has_started, started_at, scope] = *parts_;
   RetirementWatch retirement(machine, node_name(options.id));
   co_await retirement.first_check();
   // It answers during the replay, which can take long, or `pool rm` would take it for dead.
@@ -380,6 +382,7 @@ Task<Result<>> PoolNode::start() {
   if (const auto listening = server->listen(options.listen); !listening) co_return listening;
   if (const auto opened = co_await journal.open(); !opened) co_return opened;
   has_read_disk = true;
+  block_bytes = journal.extent_bytes();
 
   if (const auto own = co_await parts_->claim_number(); !own) co_return own;
   if (const auto intact = co_await disk_check.consult_registry(); !intact) co_return intact;

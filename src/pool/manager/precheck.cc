@@ -61,6 +61,7 @@ Precheck precheck(Signer& signer, uint64_t block_bytes, const pb::Request& reque
              is_copy || request.has_put_segment()) {
     const pb::PutSegment& put = is_copy ? request.copy_segment() : request.put_segment();
     checked.contents = check_segment(signer, owner, put, is_copy);
+    if (block_bytes == 0) checked.contents = fail(Code::unreachable, "this node is starting");
     if (checked.contents) checked.blocks = cut_into_blocks(put.data(), block_bytes);
   }
   return checked;

@@ -65,10 +65,20 @@ struct MapSpace final : SwapSpace, DirectReader, BatchWriter, ReadHints {
   std::optional<uint32_t> holder_user() const override { return {}; }
   void record_holder_user(std::optional<uint32_t>) override {}
 
-  // No page can be read directly, so every read comes to swap_in().
-  PageCopy locate(PageNo page) override { return {.page = page}; }
-  AwaitRecord ask_pool(const PageCopy&) override { return nullptr; }
-  void read_here(std::span<PageCopy>, Callback) override {}
+  // Only a page in `pool_answers` can be read directly, so every other read comes to swap_in().
+  PageCopy locate(PageNo page) override {
+    const std::scoped_lock lock(mutex);
+    return {.page = page, .tier = pool_answers.contains(page) ? Tier::pool : Tier::dram};
+  }
+  AwaitRecord ask_pool(const PageCopy& copy) override {
+    const std::scoped_lock lock(mutex);
+    return [answer = pool_answers.at(copy.page)](auto then) { then(answer); };
+  }
+  void read_here(std::span<PageCopy> copies, Callback) override {
+    for (PageCopy& copy : copies) {
+      if (!copy.record.empty()) copy.contents = PackedPage{copy.record};
+    }
+  }
   void note_swap_in(PageNo, Need, Tier, Duration) override {}
   void consider_promoting(PageNo, const PackedPage&) override {}
 
@@ -99,7 +109,8 @@ struct MapSpace final : SwapSpace, DirectReader, BatchWriter, ReadHints {
   std::unique_ptr<Policy> naive = make_policy("naive");
   std::map<PageNo, PackedPage> pages;
   std::set<PageNo> changing, held, lost, unreachable;
-  mutable std::mutex mutex;  // The VM's thread reads `unreachable`.
+  std::map<PageNo, Bytes> pool_answers;
+  mutable std::mutex mutex;  // The VM's thread reads those, and `unreachable`.
   std::atomic<bool> reports_unreachable = true;
   Duration verify_time{};
   uint64_t swap_ins = 0;
@@ -192,6 +203,19 @@ TEST_F(NbdExportTest, AClientKeepsAGuestOutAndAGuestAllClients) {
   for (const uint32_t handshake : {0U, LIBNBD_HANDSHAKE_FLAG_MASK}) {
     EXPECT_EQ(nbd_aio_is_ready(Client(loop, socket, "vm0", handshake).nbd()), 0);
   }
+}
+
+TEST_F(NbdExportTest, ALonePoolPageGoesThroughTheShardOnlyIfThePoolDoesNotAnswer) {
+  const Bytes page(kPageSize, 'a');
+  ASSERT_EQ(client.write(0, page + page), 0);
+  {
+    const std::scoped_lock lock(space.mutex);
+    space.pool_answers = {{0, pack(page).bytes}, {1, ""}};
+  }
+  EXPECT_EQ(client.read(0, kPageSize), page);
+  EXPECT_EQ(space.swap_ins, 0);
+  EXPECT_EQ(client.read(kPageSize, kPageSize), page);
+  EXPECT_EQ(space.swap_ins, 1);
 }
 
 struct LapsedLease : NbdExportTest {

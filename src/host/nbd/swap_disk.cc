@@ -50,6 +50,9 @@ Task<Result<>> SwapDisk::read(uint64_t offset, std::span<char> into) {
 }
 
 Task<Result<std::vector<SwapDisk::PageRead>>> SwapDisk::read_pages(PageRange pages) {
+  const bool came_alone = pages.count == 1 && reads_begun_ == reads_ended_;
+  const uint64_t number = ++reads_begun_;
+  const Deferred end([this] { ++reads_ended_; });
   while (report_.direct.size() >= tuning::kNbdMaxUnreportedReads) co_await reported_.wait();
   // The shard may yet begin a change that was cancelled, and a read here would not see that coming.
   if (const uint64_t cancelled = cancelled_; cancelled > dropped_) {
@@ -60,6 +63,8 @@ Task<Result<std::vector<SwapDisk::PageRead>>> SwapDisk::read_pages(PageRange pag
   std::vector<PageRead> reads;
   for (PageNo page = pages.first; page < pages.end(); ++page) reads.push_back({{.page = page}});
   reads = co_await reader_.process(std::move(reads));
+  if (came_alone && number == reads_begun_ && reads[0].copy.tier == Tier::pool)
+    co_await read_from_pool(reads[0]);
   const Duration took = loop_.now() - began;
   for (PageRead& read : reads) {
     if (read.bytes.empty()) continue;
@@ -81,6 +86,19 @@ void SwapDisk::read_here(std::span<PageRead> reads) {
     Bytes bytes = copy.contents ? unpacked(*copy.contents) : Bytes();
     *read++ = {std::move(copy), std::move(bytes)};
   }
+}
+
+// This blocks the thread for a few milliseconds at most, so it is only for a read that no other
+// waits behind. If it fails, the page stays unread.
+Task<> SwapDisk::read_from_pool(PageRead& read) {
+  AwaitRecord await = backend_.direct.ask_pool(read.copy);
+  if (!await) co_return;
+  const Promise<Bytes> answer;
+  await([answer](Bytes record) { answer.set(std::move(record)); });
+  read.copy.record = co_await answer.future();
+  backend_.direct.read_here({&read.copy, 1}, [] {});
+  Bytes().swap(read.copy.record);
+  if (read.copy.contents) read.bytes = unpacked(*read.copy.contents);
 }
 
 Task<Result<>> SwapDisk::fetch_unread(std::span<PageRead> reads) {

@@ -1,8 +1,8 @@
 // Presents a VM's pages as a disk of bytes. The VM's export owns it, all of its connections share
 // it, and only the VM's thread may call it. Ranges must lie within the disk.
 //
-// That thread and the workers compress and encrypt, and read what is in DRAM or on local NVM. The
-// rest is left to DiskPages, on the shard's loop.
+// That thread and the workers compress and encrypt, and read what is in DRAM or on local NVM. That
+// thread also asks the pool for a lone page. The rest is left to DiskPages, on the shard's loop.
 //
 // A change joins the queue of the RangeLock as its task starts, before any wait. Reads take no
 // lock: one that overlaps an unanswered write may see each page from before that write or after it.
@@ -100,6 +100,7 @@ class SwapDisk {
   };
 
   Task<Result<std::vector<PageRead>>> read_pages(PageRange pages);
+  Task<> read_from_pool(PageRead& read);
   Task<Result<>> fetch_unread(std::span<PageRead> reads);
   Task<> choose_prefetches(PageRange read);
   void schedule_report();
@@ -127,6 +128,8 @@ class SwapDisk {
   // How many changes were cancelled on the shard's loop, and how many of those it has dropped.
   uint64_t cancelled_ = 0;
   uint64_t dropped_ = 0;
+  uint64_t reads_begun_ = 0;
+  uint64_t reads_ended_ = 0;
   std::unique_ptr<Prefetcher> prefetcher_;
   PrefetchPrice prefetch_price_;
   ReadReport report_;

@@ -6,6 +6,7 @@
 
 #include "host/pager/tuning.h"
 #include "io/linux/cores.h"
+#include "io/linux/spare_cores.h"
 
 namespace tierswap {
 namespace {
@@ -74,6 +75,24 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
   can_follow_ = false;
   awaited_.reset();
   if (!is_permitted_ || !may_be_real_time_) return;
+  if (may_bring_back(thread)) {
+    --faults_until_check_;
+    can_follow_ = true;
+    own_core_ = ::sched_getcpu();
+    awaited_ = page;
+  } else if (follow(thread)) {
+    awaited_ = page;
+  }
+}
+
+bool CoreHandoff::may_bring_back(pid_t thread) const {
+  return thread == last_thread_ && faults_until_check_ > 0 && is_real_time_ &&
+         is_mostly_idle(::sched_getcpu());
+}
+
+// Returns whether that is a thread of the guest's, and this one is now on its core.
+bool CoreHandoff::follow(pid_t thread) {
+  faults_until_check_ = 0;
   const Time began = std::chrono::steady_clock::now();
   const FaultingThreads::Place place = look_up(thread, began - tuning::kCoreCheckInterval);
   const std::optional<int> core = place.core;
@@ -81,13 +100,15 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
   const bool is_other_core = std::exchange(last_core_, core) != core;
   turn_taking_ =
       std::lerp(turn_taking_, is_other_thread && is_other_core ? 1 : 0, tuning::kTurnTakingWeight);
-  if (!core || turn_taking_ >= tuning::kMaxTurnTakingToFollow) return;
+  if (!core || turn_taking_ >= tuning::kMaxTurnTakingToFollow) return false;
   can_follow_ = true;
-  if (!is_real_time_) return;
+  if (!is_real_time_) return false;
   // A real-time thread may have driven both threads from that core since it was looked up.
   if (core != ::sched_getcpu() && threads_.locate(thread, began).core == core) move_to(*core);
   own_core_ = ::sched_getcpu();
-  if (core == own_core_ && place.is_guests) awaited_ = page;
+  if (core != own_core_ || !place.is_guests) return false;
+  if (CPU_COUNT(&place.affinity) > 1) faults_until_check_ = tuning::kFaultsPerCoreCheck;
+  return true;
 }
 
 CoreHandoff::Binding::Binding(PageRange pages) {
@@ -100,6 +121,10 @@ CoreHandoff::Binding::Binding(PageRange pages) {
 
 CoreHandoff::Binding::~Binding() {
   if (of_this_thread != nullptr) of_this_thread->release();
+}
+
+CoreHandoff::Binding::operator bool() const {
+  return of_this_thread != nullptr && of_this_thread->to_release_.thread != 0;
 }
 
 void CoreHandoff::end() {

@@ -6,11 +6,14 @@
 // of such a thread's way. It binds the guest's thread there for the one system call that wakes it.
 //
 // The guest's thread must never run while it is bound, since a thread that it started would stay
-// so. Before that call its page is missing, and afterwards the fault thread holds the core, and
-// waits for nothing until it has released it. Another fault thread that moved to the core would
-// drive it off if their priorities were equal, so each drops one step, to the lowest, while it
-// moves. Without real-time priority it binds nothing. It gives that up while it is busy for most of
-// the time, so that a guest cannot use it to take a core from others.
+// so. It is therefore woken, and released, while its page is still missing. It queues behind the
+// fault thread, and if it gets a core too soon, it only faults again. Another fault thread that
+// moved to the core would drive this one off if their priorities were equal, so each drops one
+// step while it moves. Without real-time priority it binds nothing. It gives that up while it is
+// busy for most of the time, so that a guest cannot use it to take a core from others.
+//
+// A guest that mostly sleeps often wakes on another core. While the fault thread's core is mostly
+// idle, it is cheaper to bring the guest back there than to ask where it is and go after it.
 //
 // Neither thread ever leaves the cores that its operator allows it. Linux cannot compare and swap
 // an affinity, so binding a thread could undo a change that an operator makes in the same
@@ -40,13 +43,15 @@ class CoreHandoff {
     Duration since_boot;  // When it was bound.
   };
 
-  // Hold one while pages are installed. It does nothing unless this is a fault thread, and the
+  // Hold one while missing pages are woken. It does nothing unless this is a fault thread, and the
   // fault that it is serving is on one of them.
   class Binding {
    public:
     explicit Binding(PageRange pages);
     Binding(const Binding&) = delete;
     ~Binding();
+
+    explicit operator bool() const;  // Whether a thread is bound.
   };
 
   // `process` is the guest's folder in /proc.
@@ -65,6 +70,8 @@ class CoreHandoff {
   void set_polling(bool is_polling);
 
  private:
+  bool may_bring_back(pid_t thread) const;
+  bool follow(pid_t thread);
   FaultingThreads::Place look_up(pid_t thread, Time since);
   bool may_bind(const cpu_set_t& affinity, int core) const;
   void bind(pid_t thread);
@@ -83,6 +90,7 @@ class CoreHandoff {
   pid_t last_thread_ = 0;
   std::optional<PageNo> awaited_;  // By that thread, if it is to be bound.
   std::optional<int> last_core_;
+  int faults_until_check_ = 0;  // For so many, that thread may be brought back.
   double turn_taking_ = 0;  // The share of faults whose thread and core differ from the last one's.
   // What `pinned_` should hold. The guest can overwrite that, so it is read only at the start.
   Pinned to_release_{};

@@ -71,6 +71,21 @@ TEST_F(CoreHandoffTest, AThreadThatIsStartedAfterAFaultHasEveryCore) {
   }
 }
 
+// As when the daemon is paused, the guest's thread here gets the core as soon as it is woken.
+TEST_F(CoreHandoffTest, AGuestThreadThatOvertakesItsFaultThreadHasEveryCore) {
+  space_.on_direct_read = [](std::span<const PageCopy>) {
+    const sched_param none{};
+    if (::sched_getscheduler(0) == SCHED_FIFO) ::sched_setscheduler(0, SCHED_OTHER, &none);
+  };
+  attach();
+  std::jthread([&] {
+    for (uint32_t access = 0; access < 4 * kPages; ++access) {
+      word(access % kPages) = 1;
+      ASSERT_EQ(cores_of(0), all_);
+    }
+  }).join();
+}
+
 // One thread stands for the guest's, and sleeps while another acts as its fault thread.
 TEST_F(CoreHandoffTest, APinningThatIsMadeWhileAThreadIsBoundStays) {
   if (all_.size() < 2) GTEST_SKIP() << "it takes two cores";

@@ -195,7 +195,7 @@ void DirectLoader::load(Batch batch, Callback meanwhile, Callback then) {
   workers_.preemption_point([this, batch = std::move(batch), meanwhile = std::move(meanwhile),
                              then = std::move(then)]() mutable {
     // The limit may have been lowered since the frames were taken.
-    if (frames_.vacant() >= 0) reader_.read_here(batch.copies, std::move(meanwhile));
+    if (frames_.vacant() >= 0) read(batch, std::move(meanwhile));
     std::vector<Inbox::Report> reports;
     install(batch, reports);
     workers_.preemption_point(
@@ -204,6 +204,18 @@ void DirectLoader::load(Batch batch, Callback meanwhile, Callback then) {
           then();
         });
   });
+}
+
+void DirectLoader::read(Batch& batch, Callback meanwhile) {
+  if (batch.needs[0] == Need::prefetch || batch.copies[0].tier != Tier::local)
+    return reader_.read_here(batch.copies, std::move(meanwhile));
+  Time idle_from;
+  reader_.read_here(batch.copies, [&] {
+    meanwhile();
+    if (are_local_reads_short_) memory_.announce({batch.copies[0].page, 1});
+    idle_from = loop_.now();
+  });
+  are_local_reads_short_ = loop_.now() < idle_from + tuning::kMaxReadTimeAfterAnnouncing;
 }
 
 void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& reports) {

@@ -54,6 +54,7 @@ class DirectLoader final : public GuestMemory::Observer {
   void prefetch(std::span<const PageNo> pages, Batch& beside);
   void prefetch_next_batch();
   void load(Batch batch, Callback meanwhile, Callback then);
+  void read(Batch& batch, Callback meanwhile);
   void install(const Batch& batch, std::vector<Inbox::Report>& reports);
   void post(std::span<const Inbox::Report> reports);
 
@@ -65,6 +66,7 @@ class DirectLoader final : public GuestMemory::Observer {
   Inbox& inbox_;
   PrefetchPrice& prefetch_price_;
   DeletedOnWorker<Prefetcher> prefetcher_;  // Only the fault thread uses it.
+  bool are_local_reads_short_ = false;      // Likewise.
   std::atomic<bool> is_overloaded_ = false;
   std::atomic<int64_t> low_watermark_ = 0;
   std::atomic<int64_t> reserved_frames_ = 0;  // For faults: prefetches leave them vacant.

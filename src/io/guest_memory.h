@@ -61,6 +61,9 @@ class GuestMemory {
   virtual std::vector<PageRange> present() const = 0;
   virtual bool is_present(PageNo page) const = 0;
 
+  // For the observer: it will install these holes within microseconds, and without sleeping. A part
+  // of their wake-up is then done now.
+  virtual void announce(PageRange /*pages*/) {}
   // Fills holes with whole pages, writable, and wakes them. After a failure the guest cannot go on.
   virtual Result<> install(PageNo first, ByteView contents) = 0;
   [[nodiscard]] virtual bool protect(PageRange pages) = 0;  // False if the kernel could not.

@@ -268,8 +268,12 @@ Result<> LinuxGuestMemory::install(PageNo first, ByteView contents) {
   for_each_part(pages, [this](PageRange part) {
     if (may_be_whole(range_around(part.first))) const std::scoped_lock wait(punching_);
   });
-  const CoreHandoff::Binding binding(pages);
+  announce(pages);
   return faults_.copy(first, contents);
+}
+
+void LinuxGuestMemory::announce(PageRange pages) {
+  if (const CoreHandoff::Binding binding(pages); binding) faults_.wake(pages);
 }
 
 // A page that could not be discarded is not worth saving.

@@ -47,6 +47,7 @@ class LinuxGuestMemory final : public GuestMemory {
   void finish_free() override;
   std::vector<PageRange> present() const override;
   bool is_present(PageNo page) const override;
+  void announce(PageRange pages) override;
   Result<> install(PageNo first, ByteView contents) override;
   bool protect(PageRange pages) override;
   void unprotect(PageRange pages) override;

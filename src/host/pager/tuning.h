@@ -50,6 +50,9 @@ constexpr double kTurnTakingWeight = 0.1;
 // Asking which core a thread is on takes 3 to 8 us. A thread that has slept is often on another,
 // and waking it on its old one, which may be busy, can cost milliseconds.
 constexpr Duration kCoreCheckInterval = 500us;
+// On a core that is mostly idle, it does not ask for this many faults. The scheduler may have moved
+// the guest's thread for a good reason, and gets its way after that.
+constexpr int kFaultsPerCoreCheck = 15;
 // A thread that cannot follow polls this long for the next fault, if the last one came as soon.
 constexpr Duration kFaultPollTime = 300us;
 // The thread is real-time for one period if it was busy for less than this share of the last.
@@ -72,6 +75,9 @@ constexpr size_t kMaxInboxReports = 16384;
 
 // Loading.
 
+// A guest is woken during its page's read if the last such read ended this soon afterwards.
+// In a longer one the fault thread may sleep, and the guest would run too early.
+constexpr Duration kMaxReadTimeAfterAnnouncing = 30us;
 // The oldest prefetches are dropped beyond this, since those guesses are out of date.
 constexpr size_t kMaxQueuedPrefetchPages = 1024;
 // Up to this many are loaded by the fault thread itself, together with the fault.

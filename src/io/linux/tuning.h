@@ -51,6 +51,10 @@ constexpr Duration kIdleTimeSampleInterval = 100ms;
 // With fewer cores, or less idle time than this share, polling would take a core from the guests.
 constexpr double kMinCoresForBusyPoll = 4;
 constexpr double kMinIdleShareForBusyPoll = 0.2;
+// One core's idle time takes longer to judge. A thread that is put on a core which has been idle
+// for this share of the time seldom waits there.
+constexpr Duration kIdleCoreSampleInterval = 200ms;
+constexpr double kMinShareOfIdleCore = 0.7;
 // ---- The NVM file.
 
 // A run of writes that is this long is sent to the device at once, and not only by the sync.

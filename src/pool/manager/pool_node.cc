@@ -416,7 +416,7 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request, Preche
   if (parts_->has_started && caller == host_name(OwnerId{request.owner()})) {
     UploadPermits& permits = parts_->manager->permits;
     if (request.has_upload_permit()) co_return co_await permits.answer(std::move(request));
-    in_window.emplace(permits.use(request));
+    in_window.emplace(co_await permits.use(request));
   }
   // Many of these in one commit would outgrow the log, however little of them is kept. They wait
   // before any check, as if they had arrived later.

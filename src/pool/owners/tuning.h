@@ -36,6 +36,9 @@ constexpr Duration kUploadWindowTime = 50ms;
 // A node's windows add up to at least this, so that slow syncs or a long round trip do not close
 // them. An empty window takes one upload of any size.
 constexpr uint64_t kMinUploadWindowBytes = 1 * kMiB;
+// No window is larger, and puts wait in the node while this much is being relayed to their partner.
+// A connection is closed once it has twice as much unsent.
+constexpr uint64_t kMaxUploadWindowBytes = 32 * kMiB;
 // After about this long a host is told to ask again, so that it can try another node.
 constexpr Duration kPermitWait = 100ms;
 // A host that has died, or no longer needs its permit, holds up a window for this long.

@@ -41,22 +41,26 @@ Task<pb::Reply> UploadPermits::answer(pb::Request request) {
   co_return reply;
 }
 
-Callback UploadPermits::use(const pb::Request& request) {
+Task<Callback> UploadPermits::use(const pb::Request& request) {
   const bool is_new = request.has_put_segment();
   const PoolNodeId partner{is_new ? request.put_segment().partner()
                                   : request.refill_segment().partner()};
   const uint64_t bytes =
       (is_new ? request.put_segment().data() : request.refill_segment().data()).size();
-  if (bytes == 0 || std::ranges::count(partners_(), partner) == 0) return [] {};
+  if (bytes == 0 || std::ranges::count(partners_(), partner) == 0) co_return [] {};
 
   const OwnerId owner{request.owner()};
   Window& window = windows_[partner];
+  while (window.relayed_bytes >= tuning::kMaxUploadWindowBytes) co_await put_ended_.wait();
+  window.relayed_bytes += bytes;
   auto permit = std::ranges::find_if(window.permits, [owner](const Permit& it) {
     return it.owner == owner && it.lapses_at != kNever;
   });
   if (permit == window.permits.end()) permit = window.permits.emplace(permit);
   *permit = {owner, bytes, kNever};
-  return [this, &window, permit] {
+  co_return [this, &window, permit] {
+    window.relayed_bytes -= permit->bytes;
+    put_ended_.notify();
     window.stored.add(permit->bytes, loop_.now());
     window.permits.erase(permit);
     grant_all_that_fit();
@@ -90,7 +94,8 @@ bool UploadPermits::has_room(Window& window, uint64_t bytes, uint64_t min_window
   const Time now = loop_.now();
   window.permits.remove_if([now](const Permit& it) { return it.lapses_at <= now; });
   for (const Permit& permit : window.permits) bytes += permit.bytes;
-  return window.permits.empty() || bytes <= std::max(min_window_bytes, window.stored.get(now));
+  return window.permits.empty() || bytes <= std::clamp(window.stored.get(now), min_window_bytes,
+                                                       tuning::kMaxUploadWindowBytes);
 }
 
 bool UploadPermits::is_used_by_others(OwnerId owner) const {

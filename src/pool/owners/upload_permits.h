@@ -3,10 +3,11 @@
 // wait behind them. The manager owns it, on the node's loop.
 //
 // Each partner has a window of its own, so a slow one holds up only the uploads that go to it. A
-// window is what that pair has lately stored in `kUploadWindowTime`, but no less than a minimum.
+// window is what that pair has lately stored in `kUploadWindowTime`, within fixed bounds.
 // The host that has lately uploaded least goes first.
 //
-// Permits only pace. A put without one is taken too, and nothing about them is journalled.
+// Permits only pace, and nothing about them is journalled. A put without one is taken too, as soon
+// as the largest window would have room for it.
 #pragma once
 
 #include <list>
@@ -17,7 +18,7 @@
 #include "base/limits.h"
 #include "base/task.h"
 #include "format/messages.pb.h"
-#include "io/loop.h"
+#include "io/signal.h"
 #include "pool/owners/tuning.h"
 
 namespace tierswap {
@@ -26,13 +27,13 @@ class UploadPermits {
  public:
   // `partners` returns the nodes that a put could be relayed to now.
   UploadPermits(Loop& loop, std::function<std::vector<PoolNodeId>()> partners)
-      : loop_(loop), partners_(std::move(partners)) {}
+      : loop_(loop), partners_(std::move(partners)), put_ended_(loop) {}
 
   // Returns on the owner's turn, or without a permit after about `kPermitWait`.
   Task<pb::Reply> answer(pb::Request request);
-  // For any request that has come from its owner. A put or a refill takes up room in its window
-  // until the result is called.
-  Callback use(const pb::Request& request);
+  // For any request that has come from its owner. A put or a refill waits for room in its
+  // window, and takes that up until the result is called.
+  Task<Callback> use(const pb::Request& request);
 
  private:
   struct Permit {
@@ -42,6 +43,7 @@ class UploadPermits {
   };
   struct Window {
     std::list<Permit> permits;
+    uint64_t relayed_bytes = 0;  // Of the puts that have arrived.
     FadingSum stored{tuning::kUploadWindowTime};
   };
   struct Waiter {
@@ -62,6 +64,7 @@ class UploadPermits {
   std::map<PoolNodeId, Window> windows_;
   std::list<Waiter*> waiters_;  // In the order of their turns.
   std::map<OwnerId, FadingSum> granted_;
+  Signal put_ended_;
 };
 
 }  // namespace tierswap

@@ -24,7 +24,7 @@ struct Permits : testing::Test {
     request.mutable_put_segment()->set_partner(partner);
     request.mutable_put_segment()->set_data(Bytes(kMiB, 'x'));
     granted.erase(host);
-    return permits.use(request);
+    return world.run(permits.use(request));
   }
 
   using Partners = std::map<uint32_t, uint32_t>;  // By host.

@@ -18,17 +18,19 @@ class CountingNetwork final : public Network {
   }
   Future<Result<std::unique_ptr<Connection>>> connect(const std::string& address,
                                                       Traffic traffic) override;
-  // Only fault threads use these connections, and the emulated hosts have none.
+  // Only fault threads and the probe use these connections.
   Task<Result<std::unique_ptr<BlockingConnection>>> connect_blocking(std::string address) override {
     return network_->connect_blocking(std::move(address));
   }
+
+  std::function<void(const std::string& address, const Bytes& request)> on_page_read;
 
  private:
   class Counted;
   using Connected = Result<std::unique_ptr<Connection>>;
 
-  Task<> wrap(Future<Connected> connecting, Promise<Connected> wrapped);
-  void count(const Bytes& message);
+  Task<> wrap(std::string address, Future<Connected> connecting, Promise<Connected> wrapped);
+  void count(const std::string& address, const Bytes& message);
 
   std::unique_ptr<Network> network_;
   const RunClock& clock_;

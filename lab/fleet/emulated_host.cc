@@ -43,6 +43,11 @@ Result<> EmulatedHost::open_machine(const RunClock& clock) {
   return {};
 }
 
+void EmulatedHost::start_probe(const RunClock& clock) {
+  network_->on_page_read =
+      std::bind_front(&ReadProbe::note_read, &probe_.emplace(*network_, clock, figures_.probes));
+}
+
 void EmulatedHost::open_vm(const VmBackends& backends) {
   vms_.emplace_back(loop_, backends.memory, config_.id * HostShape::kVms + vms_.size(), shape_,
                     figures_);

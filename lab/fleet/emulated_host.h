@@ -8,6 +8,7 @@
 #include "fleet/checked_vm.h"
 #include "fleet/counting_network.h"
 #include "fleet/memory_nvm.h"
+#include "fleet/read_probe.h"
 #include "host/config/host_config.h"
 #include "host/shard/shard.h"
 
@@ -20,6 +21,7 @@ class EmulatedHost {
 
   // Returns when the shard serves, and has its VMs. They are empty.
   Task<Result<>> start(const RunClock& clock);
+  void start_probe(const RunClock& clock);
 
   const HostShape& shape() const { return shape_; }
   std::deque<CheckedVm>& vms() { return vms_; }
@@ -35,7 +37,8 @@ class EmulatedHost {
   GeneratorFigures& figures_;
   MemoryNvm nvm_;
   std::unique_ptr<RollbackMarker> rollback_marker_;
-  std::unique_ptr<Network> network_;
+  std::unique_ptr<CountingNetwork> network_;
+  std::optional<ReadProbe> probe_;
   std::unique_ptr<KeyValue> etcd_;
   std::unique_ptr<Signer> signer_;
   std::unique_ptr<Shard> shard_;

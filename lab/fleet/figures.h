@@ -43,7 +43,8 @@ struct GeneratorFigures {
   // Of the measured time.
   std::array<WorkFigures, kWorkNames.size()> work;
   RequestCounts requests;
-  FlatHistogram lag;  // How late the generator woke to offer work.
+  FlatHistogram probes;  // See ReadProbe.
+  FlatHistogram lag;     // How late the generator woke to offer work.
 };
 
 }  // namespace tierswap

@@ -49,6 +49,7 @@ void FleetReport::add(const GeneratorFigures& figures) {
   wrong += figures.wrong;
   lost += figures.lost;
   refused += figures.refused;
+  probes += figures.probes.to_histogram();
   lag += figures.lag.to_histogram();
   for (size_t kind = 0; kind < work.size(); ++kind) {
     work[kind].offered += figures.work[kind].offered;
@@ -89,12 +90,14 @@ std::string fleet_text(const FleetReport& report) {
       "fleet: {} hosts with {}, {} pool nodes, {}, {} s measured\n\n"
       "  Done        {:.3f} of what was offered, within {}\n"
       "  Pages       {} wrong and {} lost of {} read, {} refused\n"
+      "  Probes      reads from a thread of their own took {} at p50, and {} at p99\n"
       "  Pool        {:.2f} cores a node; the busiest thread used {:.0f}% of one\n"
       "  etcd        {:.2f} cores\n"
       "  Generators  {:.2f} cores; the busiest thread used {:.0f}% of one; {} late at p99\n",
       options.hosts, options.has_swap_disks ? "swap disks" : "memory guests", options.pool_nodes,
       options.storm ? "a storm" : "steady", options.seconds, report.done(),
       format_duration(kFleetDeadline), report.wrong, report.lost, report.checked, report.refused,
+      format_duration(report.probes.quantile(0.5)), format_duration(report.probes.quantile(0.99)),
       report.pool.cores / options.pool_nodes, 100 * report.pool.busiest_thread, report.etcd.cores,
       report.generators.cores, 100 * report.generators.busiest_thread,
       format_duration(report.lag.quantile(0.99)));
@@ -114,6 +117,7 @@ std::string fleet_json(const FleetReport& report) {
             {"lost", report.lost},
             {"refused", report.refused},
             {"read_us", percentiles(report.of(Work::pool_read).latency)},
+            {"probe_us", percentiles(report.probes)},
             {"commit_us", percentiles(report.commits())},
             {"cores_per_pool_node", report.pool.cores / options.pool_nodes},
             {"busiest_pool_thread", report.pool.busiest_thread},

@@ -37,6 +37,7 @@ struct FleetReport {
   uint64_t refused = 0;
   std::array<WorkTotals, kWorkNames.size()> work{};
   std::map<std::string, RequestCount> requests{};
+  Histogram probes{};
   Histogram lag{};
 };
 

@@ -38,6 +38,7 @@ Task<Result<>> Generator::start(const ClusterFolder& cluster, const std::vector<
 }
 
 Task<> Generator::offer_load() {
+  hosts.back().start_probe(clock);
   figures.phase = GeneratorFigures::Phase::ready;
   while (clock.origin() == kNever) co_await loop.sleep(kClockPollInterval);
   std::vector<Task<Done>> running;

@@ -1,16 +1,14 @@
 #include <fmt/core.h>
 
-#include <fstream>
-
 #include "bench/local/benchmark.h"
 #include "bench/local/pool_intake.h"
 #include "bench/parts/merge.h"
 #include "bench/parts/part.h"
 #include "bench/primitives.h"
 #include "cli/cluster/init_options.h"
-#include "fleet/fleet.h"
+#include "commands/bench_fleet.h"
+#include "commands/output_file.h"
 #include "host/placement/policy.h"
-#include "io/linux/fd.h"
 
 namespace tierswap {
 namespace {
@@ -30,20 +28,6 @@ struct Arguments {
   PartOptions part;
   std::vector<std::string> records;
 };
-
-// Finds out before a long run, not after it.
-Result<> check_writable(const std::string& path) {
-  const std::filesystem::path folder =
-      std::filesystem::absolute(path.empty() ? "." : path).parent_path();
-  if (path.empty() || access(path.c_str(), W_OK) == 0 || access(folder.c_str(), W_OK) == 0)
-    return {};
-  return fail_errno("cannot write " + path);
-}
-
-Result<> save(const std::string& path, auto render, const auto& figures) {
-  if (path.empty() || (std::ofstream(path) << render(figures) << std::flush)) return {};
-  return fail_errno("cannot write " + path);
-}
 
 Result<> publish(const Report& report, const Arguments& arguments) {
   fmt::print("{}", as_text(report));
@@ -149,52 +133,6 @@ void add_intake_command(CLI::App& bench) {
     if (!report) return fail(report);
     fmt::print("{}", *report);
     return {};
-  });
-}
-
-Result<> bench_fleet(const FleetOptions& options, const std::string& json) {
-  if (auto writable = check_writable(json); !writable) return writable;
-  const Result<FleetReport> report = run_fleet(options);
-  if (!report) return fail(report);
-  fmt::print("{}", fleet_text(*report));
-  std::fflush(stdout);
-  const Result<> saved = save(json, fleet_json, *report);
-  if (report->wrong + report->lost == 0) return saved;
-  return fail(Code::corrupt, "a promise was broken: pages were wrong or lost");
-}
-
-void add_fleet_command(CLI::App& bench) {
-  CLI::App& command =
-      add_command(bench, "fleet", "Put the load of many hosts on real pool nodes and etcd",
-                  "tierswap bench fleet --hosts 100 --pool-nodes 4 --json fleet.json");
-  const auto options = std::make_shared<FleetOptions>();
-  const auto guests = std::make_shared<std::string>("memory");
-  const auto json = std::make_shared<std::string>();
-  add_number_option(command, "--hosts", options->hosts, {1, 4096}, "Hosts to emulate");
-  add_number_option(command, "--pool-nodes", options->pool_nodes, {2, 20}, "All on one disk");
-  command.add_option("--guests", *guests, "The kind that the hosts run")
-      ->check(CLI::IsMember({"memory", "nbd"}))
-      ->capture_default_str();
-  auto* storm =
-      command.add_flag("--storm", options->storm, "A quarter of the hosts overflow into the pool");
-  add_number_option(command, "--storm-rate", options->storm_rate, {64, 1'000'000},
-                    "New pages a second on each of those");
-  command.get_option("--storm-rate")->needs(storm);
-  add_number_option(command, "--seconds", options->seconds, {1, 3600}, "How long to measure");
-  add_number_option(command, "--warmup", options->warmup_seconds, {0, 3600},
-                    "Seconds of the steady load before that");
-  add_size_option(command, "--host-nvm", options->host_nvm, "Of each host, held in memory");
-  add_number_option(command, "--pool-cores", options->pool_cores, {0, 1024},
-                    "Cores that only the pool nodes use; 0 for no limit");
-  add_number_option(command, "--generators", options->generators, {0, 4096},
-                    "Processes that run the hosts; 0 for one on each core");
-  command.add_option("--json", *json, "Write the figures here")->type_name("FILE");
-  command.add_option("--dir", options->directory, "Put the data under this folder")
-      ->type_name("DIR");
-  command.add_flag("--keep", options->keep_data, "Leave the data and the logs");
-  on_run(command, [=] {
-    options->has_swap_disks = *guests == "nbd";
-    return bench_fleet(*options, *json);
   });
 }
 

@@ -15,7 +15,19 @@ constexpr double kMaxGeneratorThreadShare = 0.8;
 constexpr Duration kMaxLagP99 = 10ms;
 
 double of_each_host_a_second(const FleetReport& report, uint64_t count) {
-  return ratio(count, uint64_t{report.options.hosts} * report.options.seconds);
+  return ratio(count, report.hosts * report.options.seconds);
+}
+
+double cores_of_each_node(const FleetReport& report) {
+  return report.pool.cores * ratio(1, report.pool_nodes);
+}
+
+double written_by_each_node_a_second(const FleetReport& report) {
+  return ratio(report.pool_written_bytes, report.pool_nodes * report.options.seconds);
+}
+
+void add(FleetReport::Cpu& all, const FleetReport::Cpu& more) {
+  all = {all.cores + more.cores, std::max(all.busiest_thread, more.busiest_thread)};
 }
 
 Table work_table(const FleetReport& report) {
@@ -44,26 +56,48 @@ Table request_table(const FleetReport& report) {
 
 }  // namespace
 
-void FleetReport::add(const GeneratorFigures& figures) {
-  checked += figures.checked;
-  wrong += figures.wrong;
-  lost += figures.lost;
-  refused += figures.refused;
-  probes += figures.probes.to_histogram();
-  lag += figures.lag.to_histogram();
-  for (size_t kind = 0; kind < work.size(); ++kind) {
-    work[kind].offered += figures.work[kind].offered;
-    work[kind].done += figures.work[kind].done;
-    work[kind].finished += figures.work[kind].finished;
-    work[kind].latency += figures.work[kind].latency.to_histogram();
+FleetReport report_of(const GeneratorFigures& figures) {
+  FleetReport report{.checked = figures.checked,
+                     .wrong = figures.wrong,
+                     .lost = figures.lost,
+                     .refused = figures.refused,
+                     .probes = figures.probes.to_histogram(),
+                     .lag = figures.lag.to_histogram()};
+  for (size_t kind = 0; kind < report.work.size(); ++kind) {
+    const auto& [offered, done, finished, latency] = figures.work[kind];
+    report.work[kind] = {offered, done, finished, latency.to_histogram()};
   }
   for (size_t position = 0; position < figures.requests.size(); ++position) {
     const RequestCount& sent = figures.requests[position];
-    if (sent.count == 0) continue;
-    RequestCount& total = requests[request_name(position)];
-    total.count += sent.count;
-    total.bytes += sent.bytes;
+    if (sent.count > 0) report.requests[request_name(position)] = sent;
   }
+  return report;
+}
+
+FleetReport& FleetReport::operator+=(const FleetReport& other) {
+  hosts += other.hosts;
+  pool_nodes += other.pool_nodes;
+  pool_written_bytes += other.pool_written_bytes;
+  add(pool, other.pool);
+  add(etcd, other.etcd);
+  add(generators, other.generators);
+  checked += other.checked;
+  wrong += other.wrong;
+  lost += other.lost;
+  refused += other.refused;
+  probes += other.probes;
+  lag += other.lag;
+  for (size_t kind = 0; kind < work.size(); ++kind) {
+    work[kind].offered += other.work[kind].offered;
+    work[kind].done += other.work[kind].done;
+    work[kind].finished += other.work[kind].finished;
+    work[kind].latency += other.work[kind].latency;
+  }
+  for (const auto& [name, sent] : other.requests) {
+    requests[name].count += sent.count;
+    requests[name].bytes += sent.bytes;
+  }
+  return *this;
 }
 
 double FleetReport::done() const {
@@ -92,15 +126,16 @@ std::string fleet_text(const FleetReport& report) {
       "  Pages       {} wrong and {} lost of {} read, {} refused\n"
       "  Probes      reads from a thread of their own took {} at p50, and {} at p99\n"
       "  Pool        {:.2f} cores a node; the busiest thread used {:.0f}% of one\n"
+      "  Written     {:.0f} MB/s a node\n"
       "  etcd        {:.2f} cores\n"
       "  Generators  {:.2f} cores; the busiest thread used {:.0f}% of one; {} late at p99\n",
-      options.hosts, options.has_swap_disks ? "swap disks" : "memory guests", options.pool_nodes,
+      report.hosts, options.has_swap_disks ? "swap disks" : "memory guests", options.pool_nodes,
       options.storm ? "a storm" : "steady", options.seconds, report.done(),
       format_duration(kFleetDeadline), report.wrong, report.lost, report.checked, report.refused,
       format_duration(report.probes.quantile(0.5)), format_duration(report.probes.quantile(0.99)),
-      report.pool.cores / options.pool_nodes, 100 * report.pool.busiest_thread, report.etcd.cores,
-      report.generators.cores, 100 * report.generators.busiest_thread,
-      format_duration(report.lag.quantile(0.99)));
+      cores_of_each_node(report), 100 * report.pool.busiest_thread,
+      written_by_each_node_a_second(report) / 1e6, report.etcd.cores, report.generators.cores,
+      100 * report.generators.busiest_thread, format_duration(report.lag.quantile(0.99)));
   if (report.is_generator_limited()) {
     text +=
         "\n  THE GENERATORS WERE A LIMIT, so the pool may do better. Give them more cores, or "
@@ -119,8 +154,10 @@ std::string fleet_json(const FleetReport& report) {
             {"read_us", percentiles(report.of(Work::pool_read).latency)},
             {"probe_us", percentiles(report.probes)},
             {"commit_us", percentiles(report.commits())},
-            {"cores_per_pool_node", report.pool.cores / options.pool_nodes},
+            {"cores_per_pool_node", cores_of_each_node(report)},
             {"busiest_pool_thread", report.pool.busiest_thread},
+            {"written_bytes_per_pool_node_second", written_by_each_node_a_second(report)},
+            {"metered_pool_nodes", report.pool_nodes},
             {"etcd_cores", report.etcd.cores},
             {"generators",
              {{"limited", report.is_generator_limited()},

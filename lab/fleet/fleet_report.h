@@ -18,7 +18,7 @@ struct FleetReport {
     Histogram latency;
   };
 
-  void add(const GeneratorFigures& figures);
+  FleetReport& operator+=(const FleetReport& other);
 
   const WorkTotals& of(Work kind) const { return work[std::to_underlying(kind)]; }
   double done() const;
@@ -28,6 +28,9 @@ struct FleetReport {
   bool is_generator_limited() const;
 
   FleetOptions options;
+  uint64_t hosts = 0;       // That these figures cover.
+  uint64_t pool_nodes = 0;  // Likewise. They ran throughout the measured time.
+  uint64_t pool_written_bytes = 0;
   Cpu pool;
   Cpu etcd;
   Cpu generators;
@@ -40,6 +43,8 @@ struct FleetReport {
   Histogram probes{};
   Histogram lag{};
 };
+
+FleetReport report_of(const GeneratorFigures& figures);
 
 std::string fleet_text(const FleetReport& report);
 std::string fleet_json(const FleetReport& report);

@@ -14,6 +14,7 @@ constexpr size_t kWorkers = 2;
 constexpr Duration kClockPollInterval = 5ms;
 
 struct Generator {
+  const std::filesystem::path& scratch;
   const FleetOptions& options;
   const RunClock& clock;
   GeneratorFigures& figures;
@@ -30,6 +31,7 @@ Task<Result<>> Generator::start(const ClusterFolder& cluster, const std::vector<
   for (const uint32_t id : ids) {
     auto config = read_config<HostConfig>(cluster.config_file(kHostRole, id));
     if (!config) co_return fail(config);
+    config->runtime = scratch / fmt::format("host{}", id);
     EmulatedHost& host = hosts.emplace_back(loop, std::move(*config), options, figures);
     if (const Result<> started = co_await host.start(clock); !started) co_return started;
     co_await loads.emplace_back(loop, host.vms(), host.shape(), options, clock, figures).fill();
@@ -49,9 +51,10 @@ Task<> Generator::offer_load() {
 
 }  // namespace
 
-void run_generator(const ClusterFolder& cluster, const std::vector<uint32_t>& hosts,
-                   const FleetOptions& options, const RunClock& clock, GeneratorFigures& figures) {
-  Generator generator{options, clock, figures};
+void run_generator(const ClusterFolder& cluster, const std::filesystem::path& scratch,
+                   const std::vector<uint32_t>& hosts, const FleetOptions& options,
+                   const RunClock& clock, GeneratorFigures& figures) {
+  Generator generator{scratch, options, clock, figures};
   generator.loop.set_workers(kWorkers);
   if (const Result<> started = generator.loop.run(generator.start(cluster, hosts)); !started) {
     fmt::print(stderr, "{}\n", started.error().message);

@@ -10,8 +10,8 @@ namespace tierswap {
 
 // Starts and fills the hosts, waits for the clock's warm-up, offers their load, and checks their
 // pages. Then it ends the process, with a status of 1 and a line on stderr if it has failed.
-[[noreturn]] void run_generator(const ClusterFolder& cluster, const std::vector<uint32_t>& hosts,
-                                const FleetOptions& options, const RunClock& clock,
-                                GeneratorFigures& figures);
+[[noreturn]] void run_generator(const ClusterFolder& cluster, const std::filesystem::path& scratch,
+                                const std::vector<uint32_t>& hosts, const FleetOptions& options,
+                                const RunClock& clock, GeneratorFigures& figures);
 
 }  // namespace tierswap

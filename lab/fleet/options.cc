@@ -1,12 +1,13 @@
 #include "fleet/options.h"
 
+#include "base/size.h"
 #include "host/store/capacity.h"
 
 namespace tierswap {
 namespace {
 
 constexpr uint32_t kHotPages = 64;
-constexpr uint64_t kMinStormNvmBytes = 256 * kMiB;  // For segments of the full size.
+constexpr uint64_t kMinHostNvmBytes = 16 * kMiB;  // For a second's work in the pool, and more.
 constexpr uint64_t kPoolNodeReserveBytes = 128 * kMiB;
 
 uint32_t pages_of_each_vm(uint64_t packed_bytes) {
@@ -15,6 +16,16 @@ uint32_t pages_of_each_vm(uint64_t packed_bytes) {
 
 }  // namespace
 
+Result<> check(const FleetOptions& options) {
+  if (options.host_nvm < kMinHostNvmBytes)
+    return fail(Code::invalid, "--host-nvm must be at least " + format_size(kMinHostNvmBytes));
+  if (options.kill_at_second && options.pool_nodes < 3)
+    return fail(Code::invalid, "--kill-at needs three pool nodes, so that two are left");
+  if (options.kill_at_second >= options.warmup_seconds + options.seconds)
+    return fail(Code::invalid, "--kill-at is after the end of the run");
+  return {};
+}
+
 HostShape::HostShape(const FleetOptions& options, uint32_t host)
     : nvm_bytes(options.host_nvm),
       overbook(static_cast<double>(kPageSize) / kPackedPageBytes),
@@ -22,12 +33,13 @@ HostShape::HostShape(const FleetOptions& options, uint32_t host)
       hot{cold.end(), options.has_swap_disks ? kHotPages : 0},
       storm{hot.end(), 0} {
   if (!options.storms(host)) return;
-  nvm_bytes = std::max(nvm_bytes, kMinStormNvmBytes);
+  nvm_bytes = std::max(nvm_bytes, options.storm_nvm);
   storm.count = 2 * pages_of_each_vm(nvm_bytes * 3 / 2);
   overbook *= 1.5;
 }
 
 uint64_t pool_node_bytes(const FleetOptions& options) {
+  if (options.pool_node_nvm > 0) return options.pool_node_nvm;
   uint64_t backing = 0;
   for (uint32_t host = 0; host < options.hosts; ++host) {
     const HostShape shape(options, host);

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "base/ids.h"
 #include "base/limits.h"
+#include "base/result.h"
 #include "base/units.h"
 
 namespace tierswap {
@@ -22,6 +24,9 @@ struct FleetOptions {
   // A shard uploads segments of 1/128 of its NVM, up to 2 MiB. So with less than 256 MiB it sends
   // the same bytes in more messages (journal/430).
   uint64_t host_nvm = 32 * kMiB;
+  uint64_t storm_nvm = 256 * kMiB;  // A storming host has at least this.
+  uint64_t pool_node_nvm = 0;       // Zero: so much that hosts need not refill their segments.
+  std::optional<uint32_t> kill_at_second;  // Of the last pool node, from the warm-up's start.
   uint32_t pool_cores = 0;
   uint32_t generators = 0;  // Processes that run the hosts. Zero: one for each core, at most.
   std::filesystem::path directory;
@@ -29,6 +34,8 @@ struct FleetOptions {
 
   bool storms(uint32_t host) const { return storm && host < divide_up(hosts, 4); }
 };
+
+Result<> check(const FleetOptions& options);
 
 // One host's VMs, which are all alike.
 struct HostShape {

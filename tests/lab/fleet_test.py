@@ -68,6 +68,10 @@ class Steady(FleetTest):
         self.assertLess(figures["work"]["pool_reads"]["done"], 0.75)
         self.assertLess(figures["done"], 0.9)
 
+    def test_every_page_is_still_read_after_a_pool_node_is_killed(self) -> None:
+        tierswap(*self.command, "--kill-at", "1")
+        self.assertEqual(self.figures()["metered_pool_nodes"], 2)
+
 
 class Storm(FleetTest):
     def test_a_quarter_of_the_hosts_write_new_pages_too(self) -> None:

@@ -6,17 +6,11 @@
 #include <thread>
 
 #include "admin/setup/cluster_folder.h"
+#include "bench/start_time.h"
 #include "daemon/files.h"
 
 namespace tierswap {
 namespace {
-
-constexpr Duration kMaxLateness = 500ms;
-
-Time on_own_clock(uint64_t unix_time) {
-  const std::chrono::sys_seconds then{std::chrono::seconds(unix_time)};
-  return real_now() + (then - std::chrono::system_clock::now());
-}
 
 bool reaches(const ClusterView& view, uint32_t pool_nodes) {
   for (const auto& [id, host] : view.hosts) {
@@ -120,16 +114,9 @@ Result<> PartService::prepare_for(RunClock::Stage stage) {
 }
 
 Result<> PartService::await_start() {
-  if (const Duration late = real_now() - start_; late > kMaxLateness) {
-    return fail(Code::invalid, fmt::format("{} was ready {:.1f} s after the start; start later",
-                                           options_.name, seconds(late)));
-  }
-  while (real_now() < start_) {
-    if (!context_.progress("waiting for the start")) return interrupted();
-    std::this_thread::sleep_until(std::min(start_, real_now() + 100ms));
-  }
-  observer_->start_sampling();
-  return {};
+  const Result<> started = sleep_until_start(start_, options_.name, context_.progress);
+  if (started) observer_->start_sampling();
+  return started;
 }
 
 void PartService::find_daemon() {

@@ -7,6 +7,6 @@
 namespace tierswap {
 
 // Call it before any other thread starts, since it forks. It cleans up after itself.
-Result<FleetReport> run_fleet(const FleetOptions& options);
+Result<FleetReport> run_local_fleet(const FleetOptions& options);
 
 }  // namespace tierswap

@@ -1,21 +1,16 @@
-#include "fleet/fleet.h"
+#include "fleet/fleet_run.h"
 
 #include <fmt/format.h>
 
+#include <fstream>
 #include <thread>
 
-#include "base/size.h"
 #include "bench/child.h"
-#include "bench/console.h"
-#include "bench/pool_cores.h"
-#include "bench/run_folder.h"
 #include "bench/service.h"
 #include "bench/thread_meter.h"
-#include "cli/cluster/local_layout.h"
 #include "cli/cluster/node_process.h"
 #include "fleet/generator.h"
 #include "io/linux/cores.h"
-#include "registry/names.h"
 #include "replay/anonymous_memory.h"
 
 namespace tierswap {
@@ -25,35 +20,52 @@ namespace fs = std::filesystem;
 using Phase = GeneratorFigures::Phase;
 
 constexpr Duration kTick = 10ms;
-constexpr Duration kHangTimeout = 120s;           // In which no page is written or read.
-constexpr uint64_t kMinHostNvmBytes = 16 * kMiB;  // For a second's work in the pool, and more.
+constexpr Duration kHangTimeout = 120s;  // In which no page is written or read.
 constexpr auto kShared = AnonymousMemory::Sharing::with_children;
+
+// By process, of those that still run.
+std::map<pid_t, uint64_t> bytes_written_by(const std::vector<pid_t>& processes) {
+  std::map<pid_t, uint64_t> written;
+  for (const pid_t process : processes) {
+    std::ifstream counters(fmt::format("/proc/{}/io", process));
+    uint64_t bytes = 0;
+    for (std::string name; counters >> name >> bytes;) {
+      if (name == "write_bytes:") written[process] = bytes;
+    }
+  }
+  return written;
+}
 
 class FleetRun {
  public:
-  FleetRun(const FleetOptions& options, const fs::path& folder, Console& console)
-      : options_(options), folder_(folder / "cluster"), console_(console) {
+  FleetRun(const FleetOptions& options, const FleetShare& share, fs::path folder, Console& console)
+      : options_(options), share_(share), folder_(std::move(folder)), console_(console) {
     std::construct_at(&clock(), options.warmup_seconds * 1s,
                       (options.warmup_seconds + options.seconds) * 1s);
     std::ranges::uninitialized_value_construct(figures_.as<GeneratorFigures>());
   }
 
   Result<FleetReport> run() {
-    Result<> done = start_pool();
-    if (done) done = add_hosts();
-    if (done) done = start_generators();
+    Result<> done = start_generators();
     if (done) done = await(Phase::ready, "starting and filling the hosts");
+    if (done) done = share_.await_start();
     if (done) done = play(RunClock::Stage::warming_up, options_.warmup_seconds * 1s);
-    if (done) sample_cpu();
+    auto written_before = bytes_written_by(share_.pool_nodes);
+    sample_cpu();
     if (done) done = play(RunClock::Stage::measuring, options_.seconds * 1s);
-    if (done) sample_cpu();
+    sample_cpu();
+    const auto written = bytes_written_by(share_.pool_nodes);
     if (done) done = await(Phase::checked, "finishing, and checking pages");
     if (!done) return fail(done);
     FleetReport report{.options = options_,
+                       .hosts = share_.hosts.size(),
+                       .pool_nodes = written.size(),
                        .pool = {pool_cpu_.cores(), pool_cpu_.busiest()},
                        .etcd = {etcd_cpu_.cores(), etcd_cpu_.busiest()},
                        .generators = {generator_cpu_.cores(), generator_cpu_.busiest()}};
-    for (const GeneratorFigures& one : figures()) report.add(one);
+    for (const auto& [node, bytes] : written)
+      report.pool_written_bytes += bytes - written_before[node];
+    for (const GeneratorFigures& one : figures()) report += report_of(one);
     return report;
   }
 
@@ -63,49 +75,21 @@ class FleetRun {
     return figures_.as<GeneratorFigures>().first(generators_.size());
   }
   fs::path log_of(size_t generator) const {
-    return folder_.path() / "logs" / fmt::format("generator{}.log", generator);
-  }
-
-  Result<> start_pool() {
-    const auto cores = PoolCores::set_aside(options_.pool_cores);
-    if (!cores) return fail(cores);
-    auto cluster = LocalCluster::start(
-        folder_.path(),
-        {.hosts = 0, .pool_nodes = options_.pool_nodes, .pool_node_nvm = pool_node_bytes(options_)},
-        {std::bind_front(&Console::progress, &console_),
-         [cores = *cores](const LocalNode& node) { cores.enter(node.name); }});
-    if (!cluster) return fail(cluster);
-    cluster_ = std::move(*cluster);
-    return {};
-  }
-
-  // They get keys and configs like any host, but no daemon.
-  Result<> add_hosts() {
-    const Result<Fd> locked = folder_.lock();
-    if (!locked) return fail(locked);
-    Result<ClusterDraft> draft = ClusterDraft::open(folder_);
-    if (!draft) return fail(draft);
-    PortAllocator ports;
-    for (uint32_t id = 0; id < options_.hosts; ++id) {
-      HostConfig host = host_config({});
-      host.id = id;
-      place_locally(host, kHostRole, "127.0.0.1", ports);
-      draft->add(std::move(host));
-    }
-    return draft->write();
+    return folder_ / fmt::format("generator{}.log", generator);
   }
 
   Result<> start_generators() {
-    const uint32_t count =
-        std::min(options_.hosts, options_.generators > 0 ? options_.generators : allowed_cores());
+    const size_t count = std::min<size_t>(
+        share_.hosts.size(), options_.generators > 0 ? options_.generators : allowed_cores());
     for (uint32_t number = 0; number < count; ++number) {
       std::vector<uint32_t> hosts;
-      for (uint32_t host = number; host < options_.hosts; host += count) hosts.push_back(host);
+      for (size_t i = number; i < share_.hosts.size(); i += count) hosts.push_back(share_.hosts[i]);
       auto child = Child::fork([&] {
         if (!std::freopen(log_of(number).c_str(), "w", stderr)) return 1;
         std::setvbuf(stderr, nullptr, _IONBF, 0);
         dup2(STDERR_FILENO, STDOUT_FILENO);
-        run_generator(folder_, hosts, options_, clock(), figures_.as<GeneratorFigures>()[number]);
+        run_generator(share_.cluster, folder_, hosts, options_, clock(),
+                      figures_.as<GeneratorFigures>()[number]);
       });
       if (!child) return fail(child);
       generators_.push_back(std::move(*child));
@@ -146,10 +130,7 @@ class FleetRun {
 
   Result<> tick(const std::string& doing) {
     if (!console_.progress(doing)) return interrupted();
-    if (const auto dead = cluster_->reap(); !dead.empty()) {
-      return fail(Code::io, fmt::format("{} has stopped: {}", dead[0],
-                                        last_log_line(*cluster_->find(dead[0]))));
-    }
+    if (const Result<> well = share_.tick(); !well) return well;
     for (size_t number = 0; number < generators_.size(); ++number) {
       const auto ended = generators_[number].exit_description();
       if (!ended || figures()[number].phase == Phase::checked) continue;
@@ -161,23 +142,19 @@ class FleetRun {
   }
 
   void sample_cpu() {
-    std::vector<pid_t> pool;
-    std::vector<pid_t> etcd;
     std::vector<pid_t> generators;
-    for (const LocalNode& node : cluster_->nodes())
-      (node_named(node.name) ? pool : etcd).push_back(node.pid);
     for (const Child& child : generators_) generators.push_back(child.pid());
-    pool_cpu_.sample(pool);
-    etcd_cpu_.sample(etcd);
+    pool_cpu_.sample(share_.pool_nodes);
+    etcd_cpu_.sample(share_.etcd_members);
     generator_cpu_.sample(generators);
   }
 
   const FleetOptions& options_;
-  const ClusterFolder folder_;
+  const FleetShare& share_;
+  const fs::path folder_;
   Console& console_;
   AnonymousMemory clock_{sizeof(RunClock), kShared};
   AnonymousMemory figures_{options_.hosts * sizeof(GeneratorFigures), kShared};
-  std::unique_ptr<LocalCluster> cluster_;
   std::vector<Child> generators_;
   ThreadMeter pool_cpu_;
   ThreadMeter etcd_cpu_;
@@ -186,28 +163,19 @@ class FleetRun {
 
 }  // namespace
 
-Result<FleetReport> run_fleet(const FleetOptions& options) {
-  if (options.host_nvm < kMinHostNvmBytes) {
-    return fail(Code::invalid, "--host-nvm must be at least " + format_size(kMinHostNvmBytes));
-  }
-  Console console;
-  const auto folder = RunFolder::create(options.directory);
-  if (!folder) return fail(folder);
-  const fs::path& path = (*folder)->path();
-  const uint64_t needed = options.pool_nodes * pool_node_bytes(options);
-  std::error_code ignored;
-  if (const uint64_t free = fs::space(path, ignored).available; needed > free) {
-    return fail(Code::no_space,
-                fmt::format("the pool of {} hosts needs {} of disk, and {} has {}; give fewer "
-                            "--hosts, or another --dir",
-                            options.hosts, format_size(needed), path.parent_path().string(),
-                            format_size(free)));
-  }
-  if (options.keep_data) {
+Result<std::unique_ptr<RunFolder>> make_fleet_folder(const FleetOptions& options,
+                                                     Console& console) {
+  auto folder = RunFolder::create(options.directory);
+  if (folder && options.keep_data) {
     (*folder)->keep();
-    console.say("The data and the logs will stay in " + path.string());
+    console.say("The data and the logs will stay in " + (*folder)->path().string());
   }
-  return FleetRun(options, path, console).run();
+  return folder;
+}
+
+Result<FleetReport> run_fleet_share(const FleetOptions& options, const FleetShare& share,
+                                    const RunFolder& folder, Console& console) {
+  return FleetRun(options, share, folder.path(), console).run();
 }
 
 }  // namespace tierswap

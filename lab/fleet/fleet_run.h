@@ -1,0 +1,31 @@
+// Runs one machine's share of the fleet benchmark: it emulates some hosts, and meters some nodes.
+#pragma once
+
+#include <sys/types.h>
+
+#include "admin/setup/cluster_folder.h"
+#include "bench/console.h"
+#include "bench/run_folder.h"
+#include "fleet/fleet_report.h"
+
+namespace tierswap {
+
+struct FleetShare {
+  ClusterFolder cluster;
+  std::vector<uint32_t> hosts;
+  std::vector<pid_t> pool_nodes;
+  std::vector<pid_t> etcd_members;
+  // Called once the hosts are filled. It returns when the warm-up begins.
+  std::function<Result<>()> await_start;
+  // Called every few milliseconds. An error ends the run.
+  std::function<Result<>()> tick = [] { return Result<>(); };
+};
+
+// For the data and the logs.
+Result<std::unique_ptr<RunFolder>> make_fleet_folder(const FleetOptions& options, Console& console);
+
+// The generators have ended when this returns.
+Result<FleetReport> run_fleet_share(const FleetOptions& options, const FleetShare& share,
+                                    const RunFolder& folder, Console& console);
+
+}  // namespace tierswap

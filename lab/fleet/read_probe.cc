@@ -2,14 +2,13 @@
 
 #include <random>
 
-#include "daemon/process.h"
+#include "io/linux/real_time.h"
 #include "rpc/server.h"
 
 namespace tierswap {
 namespace {
 
 constexpr double kProbesPerSecond = 100;
-constexpr int kProbeNice = -20;  // A fault thread outranks its host's other work too.
 
 }  // namespace
 
@@ -33,7 +32,7 @@ Task<> ReadProbe::connect(std::string address, Node& node) {
 }
 
 void ReadProbe::run() {
-  raise_priority(kProbeNice);
+  try_real_time_priority(::pthread_self());  // As a fault thread has.
   std::mt19937_64 random(std::random_device{}());
   std::exponential_distribution gap(kProbesPerSecond);
   clock_.await(RunClock::Stage::measuring);

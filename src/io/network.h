@@ -14,6 +14,12 @@
 
 namespace tierswap {
 
+// One message in two buffers, so that a long part need not be copied.
+struct SplitMessage {
+  Bytes head;
+  Bytes tail;
+};
+
 // Destroying a connection closes it, and is allowed inside its own callbacks.
 class Connection {
  public:
@@ -42,7 +48,10 @@ class Connection {
   // Never blocks or calls back. A peer that leaves too much unread is disconnected.
   virtual void send(Bytes message) = 0;
   // The same, but the message is encoded on the connection's own thread, if it has one.
-  virtual void encode_and_send(std::move_only_function<Bytes()> encode) { send(encode()); }
+  virtual void encode_and_send(std::move_only_function<SplitMessage()> encode) {
+    SplitMessage message = encode();
+    send(std::move(message.head) + message.tail);
+  }
 
   // If it has a thread of its own: that thread's loop, and the connection as that loop may use it,
   // in place of start() and send() here. It lasts through what is posted there until this one is

@@ -4,6 +4,7 @@
 
 #include "base/rare_path.h"
 #include "rpc/parsing.h"
+#include "rpc/request_codec.h"
 #include "rpc/server.h"
 #include "rpc/tuning.h"
 
@@ -115,7 +116,7 @@ void Peer::send_ping() {
 void Peer::send(Call& call) {
   last_sent_ = loop_.now();
   connection_->encode_and_send(
-      [request = std::move(call.unsent)] { return request.SerializeAsString(); });
+      [request = std::move(call.unsent)]() mutable { return encode_request(std::move(request)); });
 }
 
 // After a partition, TCP may wait many seconds before it tries again, so a new connection is

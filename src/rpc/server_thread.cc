@@ -2,7 +2,7 @@
 
 #include "base/limits.h"
 #include "base/versions.h"
-#include "rpc/parsing.h"
+#include "rpc/request_codec.h"
 #include "rpc/tuning.h"
 
 namespace tierswap {
@@ -55,7 +55,7 @@ void Server::Thread::add(uint64_t session_id, Caller& caller, Connection& connec
     scope_.spawn(sweep_loop());
   }
   sessions_.emplace(session_id, Session{caller, connection});
-  connection.start({.on_message = [=, this](const Bytes& bytes) { receive(session_id, bytes); },
+  connection.start({.on_message = [=, this](Bytes bytes) { receive(session_id, std::move(bytes)); },
                     .on_close = [=, this] { close(session_id); },
                     .on_progress = [=, this] { acknowledge_progress(session_id); }});
 }
@@ -70,11 +70,11 @@ void Server::Thread::acknowledge_progress(uint64_t session_id) {
   send(session_id, kProgressReplyId, std::move(reply));
 }
 
-void Server::Thread::receive(uint64_t session_id, const Bytes& message) {
+void Server::Thread::receive(uint64_t session_id, Bytes message) {
   const auto found = sessions_.find(session_id);
   if (found == sessions_.end()) return;
   pb::Request request;
-  const std::optional<uint64_t> parsed_bytes = parse_bounded(message, request);
+  const std::optional<uint64_t> parsed_bytes = parse_request(std::move(message), request);
   if (!parsed_bytes) return close(session_id);
   Session& session = found->second;
   session.heard = true;

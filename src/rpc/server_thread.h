@@ -32,7 +32,7 @@ class Server::Thread {
   Task<> probe_servers_loop();
 
   void acknowledge_progress(uint64_t session_id);
-  void receive(uint64_t session_id, const Bytes& message);
+  void receive(uint64_t session_id, Bytes message);
   Task<> answer_ping(uint64_t session_id, uint64_t id);
   Task<> serve(uint64_t session_id, pb::Request request, uint64_t bytes);
   void send(uint64_t session_id, uint64_t id, pb::Reply reply);

@@ -47,6 +47,9 @@ constexpr uint64_t kParsedBytesPerObject = 128;
 // For one message. The largest difference of a catalog comes to under half of this.
 constexpr uint64_t kMaxParsingOverhead = 64 * kMiB;
 
+// A shorter segment is encoded and parsed like any other field, since it is copied within a cache.
+constexpr uint64_t kMinUncopiedSegmentBytes = 64 * kKiB;
+
 // ---- Direct calls.
 
 // The calling thread serves no other fault meanwhile. But the loop would only ask the same node

@@ -80,8 +80,10 @@ class IoThreads::Proxy final : public Connection {
     });
   }
 
-  void encode_and_send(std::move_only_function<Bytes()> encode) override {
-    on_thread([encode = std::move(encode)](TlsConnection& real) mutable { real.send(encode()); });
+  void encode_and_send(std::move_only_function<SplitMessage()> encode) override {
+    on_thread([encode = std::move(encode)](TlsConnection& real) mutable {
+      real.encode_and_send(std::move(encode));
+    });
   }
 
   std::optional<OnThread> on_own_thread() override { return OnThread{thread_->loop, *real_}; }

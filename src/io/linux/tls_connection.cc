@@ -37,15 +37,17 @@ class TlsConnection::State : public std::enable_shared_from_this<State> {
     asio::post(stream_.socket().get_executor(), [self = shared_from_this()] { self->read({}); });
   }
 
-  void send(Bytes message) {
-    if (message.size() > kMaxMessageBytes) return disconnect();  // As the receiver would.
+  void send(SplitMessage message) {
+    const size_t bytes = message.head.size() + message.tail.size();
+    if (bytes > kMaxMessageBytes) return disconnect();  // As the receiver would.
     if (!stream_.socket().is_open()) return;
     const size_t header_bytes = framing_ == Framing::messages ? sizeof(Length) : 0;
-    unsent_bytes_ += header_bytes + message.size();
+    unsent_bytes_ += header_bytes + bytes;
     if (unsent_bytes_ > tuning::kMaxUnsentBytesPerConnection) return disconnect();
-    const Length length(message.size());
+    const Length length(bytes);
     enqueue(Bytes(reinterpret_cast<const char*>(length.data()), header_bytes));
-    enqueue(std::move(message));
+    enqueue(std::move(message.head));
+    enqueue(std::move(message.tail));
     if (!sending_) write();
   }
 
@@ -79,7 +81,7 @@ class TlsConnection::State : public std::enable_shared_from_this<State> {
   }
 
   void write() {
-    for (uint64_t room = TlsStream::kBatchBytes; room > 0 && !unsent_.empty();) {
+    for (uint64_t room = stream_.batch_bytes(); room > 0 && !unsent_.empty();) {
       const ByteView part = ByteView(unsent_.front()).substr(sent_of_first_, room);
       if (SSL_write(stream_.session(), part.data(), static_cast<int>(part.size())) <= 0)
         return disconnect();
@@ -202,7 +204,10 @@ std::optional<std::chrono::sys_seconds> TlsConnection::peer_expiry() const {
 }
 
 void TlsConnection::start(Callbacks callbacks) { state_->start(std::move(callbacks)); }
-void TlsConnection::send(Bytes message) { state_->send(std::move(message)); }
+void TlsConnection::send(Bytes message) { state_->send({std::move(message)}); }
+void TlsConnection::encode_and_send(std::move_only_function<SplitMessage()> encode) {
+  state_->send(encode());
+}
 void TlsConnection::pause() { state_->pause(); }
 void TlsConnection::resume() { state_->resume(); }
 

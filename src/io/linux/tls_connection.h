@@ -20,6 +20,7 @@ class TlsConnection final : public Connection {
   std::optional<std::chrono::sys_seconds> peer_expiry() const override;
   void start(Callbacks callbacks) override;
   void send(Bytes message) override;
+  void encode_and_send(std::move_only_function<SplitMessage()> encode) override;
 
   // While it is paused it reads no more from the socket, but delivers what it has read already.
   void pause();

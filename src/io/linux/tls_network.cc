@@ -187,7 +187,9 @@ class TlsNetwork final : public Network {
   void dial(const std::string& address, Traffic traffic, TlsHandshake::Answer answer) {
     const Result<Address> parts = parse_address(address);
     if (!parts) return answer(fail(parts));
-    TlsStream stream(Tcp::socket(loop_.context()), keys_->context().native_handle());
+    const bool gets_thread = traffic == Traffic::bulk && !threads_.bulk.empty();
+    TlsStream stream(Tcp::socket(loop_.context()), keys_->context().native_handle(),
+                     gets_thread ? TlsStream::kBulkBatchBytes : TlsStream::kBatchBytes);
     if (traffic == Traffic::bulk) SSL_set_tlsext_host_name(stream.session(), kBulkServerName);
     std::make_shared<TlsHandshake>(std::move(stream), std::move(answer))->dial(*parts);
   }

@@ -19,18 +19,24 @@ class TlsSession {
  public:
   // What may be written to the session between sends. More would hold up the loop's other work.
   static constexpr uint64_t kBatchBytes = 64 * kKiB;
+  // Where a thread has only bulk work. Each send wakes the other end, which costs more than a
+  // record.
+  static constexpr uint64_t kBulkBatchBytes = 256 * kKiB;
 
-  explicit TlsSession(SSL_CTX* context) : session_(SSL_new(context), SSL_free) {
-    constexpr uint64_t kBufferBytes = kBatchBytes + 4 * kKiB;  // Records have headers.
+  TlsSession(SSL_CTX* context, uint64_t batch_bytes)
+      : session_(SSL_new(context), SSL_free), batch_bytes_(batch_bytes) {
+    constexpr uint64_t kHeaderBytes = 4 * kKiB;  // Of a batch's records.
     BIO* inner = nullptr;
     BIO* outer = nullptr;
-    ensure(session_ && BIO_new_bio_pair(&inner, kBufferBytes, &outer, kBufferBytes) == 1,
+    ensure(session_ && BIO_new_bio_pair(&inner, batch_bytes + kHeaderBytes, &outer,
+                                        kBatchBytes + kHeaderBytes) == 1,
            "there is memory for a TLS session");
     SSL_set_bio(session(), inner, inner);
     network_bio_.reset(outer);
   }
 
   SSL* session() { return session_.get(); }
+  uint64_t batch_bytes() const { return batch_bytes_; }
 
   // Only when the session wants to read, and so has emptied its buffer.
   std::span<char> room() { return span_from(BIO_nwrite0); }
@@ -55,12 +61,14 @@ class TlsSession {
 
   std::unique_ptr<SSL, void (*)(SSL*)> session_;
   std::unique_ptr<BIO, int (*)(BIO*)> network_bio_{nullptr, BIO_free};
+  uint64_t batch_bytes_;
 };
 
 class TlsStream : public TlsSession {
  public:
-  TlsStream(boost::asio::ip::tcp::socket socket, SSL_CTX* context)
-      : TlsSession(context), socket_(std::move(socket)) {}
+  TlsStream(boost::asio::ip::tcp::socket socket, SSL_CTX* context,
+            uint64_t batch_bytes = kBatchBytes)
+      : TlsSession(context, batch_bytes), socket_(std::move(socket)) {}
 
   boost::asio::ip::tcp::socket& socket() { return socket_; }
 

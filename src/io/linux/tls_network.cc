@@ -211,7 +211,7 @@ Result<std::unique_ptr<Network>> make_tls_network(LinuxLoop& loop, const TlsFile
         return context;
       });
   if (!keys) return fail(keys);
-  const size_t urgent_count = options.io_threads / tuning::kIoThreadsPerUrgentOne;
+  const size_t urgent_count = (std::max<size_t>(options.io_threads, 1) - 1) / 2;
   auto bulk = IoThreads::start(loop, files, Traffic::bulk, options.io_threads - urgent_count);
   if (!bulk) return fail(bulk);
   auto urgent = IoThreads::start(loop, files, Traffic::urgent, urgent_count);

@@ -22,7 +22,7 @@ struct TlsFiles {
 Result<> check_identity(const TlsFiles& files, const std::string& name);
 
 struct TlsNetworkOptions {
-  // A third of these, rounded down, serve the urgent connections that it accepts, and the others
+  // Just under half of these serve the urgent connections that it accepts, and the others
   // all bulk ones. The loop serves those that have no thread.
   size_t io_threads = 0;
   // With this, listeners also take callers that speak HTTP, and hand them to it. Their connections

@@ -5,8 +5,8 @@ namespace tierswap {
 Settings settings_of(PoolNodeConfig& config) {
   return node_settings(config) +
          Settings{{"threads", &config.threads,
-                   "One keeps the metadata. A third of the others serve reads, and the rest "
-                   "segments. 0: one more than three quarters of the cores, and at most 13."}} +
+                   "One keeps the metadata. Nearly half of the others serve reads, and the rest "
+                   "segments. 0: two more than the cores, and at most 14."}} +
          storage_settings(config);
 }
 

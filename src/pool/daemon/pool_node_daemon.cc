@@ -42,10 +42,10 @@ Task<HealthReport> report_health(const LinuxLoop& loop, const PoolNode& node,
   co_return health_report(node.status(), std::move(metrics));
 }
 
-// The loop and the NVM file's writer each keep a core busy, and the kernel needs some too.
+// By default, one thread for each two cores serves reads.
 size_t io_threads(const PoolNodeConfig& config) {
   if (config.threads > 0) return config.threads - 1;
-  return std::min(size_t{allowed_cores()} * 3 / 4, tuning::kMaxDefaultIoThreads);
+  return std::min(size_t{allowed_cores()} + 1, tuning::kMaxDefaultIoThreads);
 }
 
 // Two copies of the cluster folder can give one number to two nodes. A node keeps its key until

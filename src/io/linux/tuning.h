@@ -94,9 +94,7 @@ constexpr uint64_t kMaxUnsentBytesPerConnection = 2 * kMaxMessageBytes;
 // A message's buffer is at most this many times what has arrived of it. A smaller factor copies
 // more; a larger one lets a peer claim more memory with a few bytes.
 constexpr uint64_t kReceiveBufferGrowthFactor = 16;
-// A pool node's reads take about half as much time as its segments do, at their peaks.
-constexpr size_t kIoThreadsPerUrgentOne = 3;
-// They start when they are first needed. Two can hash all that their thread can receive.
+// An I/O thread's workers start when first needed. Two can hash all that their thread can receive.
 constexpr size_t kWorkersPerIoThread = 2;
 // An I/O thread stops reading a connection while the loop has this much of it still to take. Each
 // message counts as somewhat longer than it is, for the callback that carries it.

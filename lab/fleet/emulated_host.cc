@@ -43,6 +43,11 @@ Result<> EmulatedHost::open_machine(const RunClock& clock) {
   return {};
 }
 
+void EmulatedHost::start_probe(const RunClock& clock) {
+  network_->on_page_read =
+      std::bind_front(&ReadProbe::note_read, &probe_.emplace(*network_, clock, figures_.probes));
+}
+
 void EmulatedHost::open_vm(const VmBackends& backends) {
   vms_.emplace_back(loop_, backends.memory, config_.id * HostShape::kVms + vms_.size(), shape_,
                     figures_);
@@ -62,6 +67,12 @@ Task<Result<>> EmulatedHost::start(const RunClock& clock) {
       Shard::Callbacks{.on_open = std::bind_front(&EmulatedHost::open_vm, this),
                        .on_close = [](SwapSpace& /*space*/) {}});
   Result<> done = co_await shard_->start();
+  if (!done) {
+    co_return fail(done.error().code,
+                   fmt::format("{} cannot start; if it has been emulated before, make a new cluster "
+                               "for each run ({})",
+                               host_name(config_.id), done.error().message));
+  }
   while (done && vms_.size() < HostShape::kVms) {
     pb::VmSpec spec;
     spec.set_name(fmt::format("vm{}-{}", config_.id, vms_.size()));

@@ -6,6 +6,8 @@
 #include <set>
 #include <thread>
 
+#include "io/linux/cores.h"
+#include "io/linux/real_time.h"
 #include "io/linux/tls_context.h"
 #include "io/linux/tuning.h"
 
@@ -80,8 +82,10 @@ class IoThreads::Proxy final : public Connection {
     });
   }
 
-  void encode_and_send(std::move_only_function<Bytes()> encode) override {
-    on_thread([encode = std::move(encode)](TlsConnection& real) mutable { real.send(encode()); });
+  void encode_and_send(std::move_only_function<SplitMessage()> encode) override {
+    on_thread([encode = std::move(encode)](TlsConnection& real) mutable {
+      real.encode_and_send(std::move(encode));
+    });
   }
 
   std::optional<OnThread> on_own_thread() override { return OnThread{thread_->loop, *real_}; }
@@ -137,6 +141,10 @@ Result<IoThreads> IoThreads::start(LinuxLoop& loop, const TlsFiles& files, Traff
     auto keys = TlsKeys::load(files, make_tls_context);
     if (!keys) return fail(keys);
     started.threads_.push_back(std::make_shared<Thread>(std::move(*keys), traffic));
+    // A read then never waits for the end of a bulk thread's time slice (journal/510). A flood of
+    // reads must still leave cores to the loop.
+    if (traffic == Traffic::urgent && count <= allowed_cores() / 2)
+      try_real_time_priority(started.threads_.back()->thread.native_handle());
   }
   return started;
 }

@@ -51,6 +51,10 @@ constexpr Duration kIdleTimeSampleInterval = 100ms;
 // With fewer cores, or less idle time than this share, polling would take a core from the guests.
 constexpr double kMinCoresForBusyPoll = 4;
 constexpr double kMinIdleShareForBusyPoll = 0.2;
+// One core's idle time takes longer to judge. A thread that is put on a core which has been idle
+// for this share of the time seldom waits there.
+constexpr Duration kIdleCoreSampleInterval = 200ms;
+constexpr double kMinShareOfIdleCore = 0.7;
 // ---- The NVM file.
 
 // A run of writes that is this long is sent to the device at once, and not only by the sync.
@@ -68,6 +72,10 @@ constexpr Duration kNvmLockTimeout = 2s;
 // A new file is zeroed in writes of this size. That also sets the size of the page cache's folios,
 // and larger folios make later small writes slower.
 constexpr uint64_t kZeroFillWriteBytes = 64 * kKiB;
+// A file that is to bypass the page cache has at most this much in it, while it is written out.
+constexpr uint64_t kMaxCachedZeroBytes = 64 * kMiB;
+// A new block device is checked for zeros in reads of this size.
+constexpr uint64_t kDeviceScanBytes = 8 * kMiB;
 
 // ---- TLS.
 
@@ -86,9 +94,7 @@ constexpr uint64_t kMaxUnsentBytesPerConnection = 2 * kMaxMessageBytes;
 // A message's buffer is at most this many times what has arrived of it. A smaller factor copies
 // more; a larger one lets a peer claim more memory with a few bytes.
 constexpr uint64_t kReceiveBufferGrowthFactor = 16;
-// A pool node's reads take about half as much time as its segments do, at their peaks.
-constexpr size_t kIoThreadsPerUrgentOne = 3;
-// They start when they are first needed. Two can hash all that their thread can receive.
+// An I/O thread's workers start when first needed. Two can hash all that their thread can receive.
 constexpr size_t kWorkersPerIoThread = 2;
 // An I/O thread stops reading a connection while the loop has this much of it still to take. Each
 // message counts as somewhat longer than it is, for the callback that carries it.

@@ -94,6 +94,10 @@ void Host::on_open(Daemon& daemon, const VmBackends& vm) {
   daemon.vms.emplace(name, vm);
   if (const auto tenant = tenants.find(name); tenant != tenants.end()) {
     if (tenant->second.model.id() != id) violation("wrong data: {} is another VM now", name);
+    if (VmModel& model = tenant->second.model; may_have_old_vms_) {
+      model.min_quota = std::min(model.min_quota, space.spec().quota_bytes() / kPageSize);
+      model.max_quota = std::max(model.max_quota, space.spec().quota_bytes() / kPageSize);
+    }
     tenant->second.attach(daemon.loop, vm);
   } else {
     unwanted_.insert(name);
@@ -152,12 +156,14 @@ void Host::on_request_while_starting(ByteView message) {
   }
 }
 
-Result<> Host::discard_pages() {
+Result<> Host::discard_pages() { return accept_losses(pb::DISCARD_PAGES); }
+
+Result<> Host::accept_losses(pb::Remedy order) {
   for (auto& [name, tenant] : tenants) {
     for (VmModel::Page& page : tenant.model.pages) page.mark_may_be_lost();
   }
-  may_have_old_vms_ |= cost_of(shard().status(), pb::DISCARD_PAGES).value_or("").contains("VMs");
-  return shard().override_start(pb::DISCARD_PAGES);
+  may_have_old_vms_ |= cost_of(shard().status(), order).value_or("").contains("VMs");
+  return shard().override_start(order);
 }
 
 static uint64_t max_bytes_of(const PageModel& page) {

@@ -28,7 +28,9 @@ class Host final : public Node {
   bool outlasts_a_lease() const { return waiting_for().starts_with("the lease of"); }
 
   pb::Remedy remedy() const { return daemon_ ? daemon_->shard.status().remedy() : pb::NO_REMEDY; }
-  Result<> discard_pages();           // An operator gives up its pool pages, so that it can start.
+  Result<> discard_pages();  // An operator gives up its pool pages, so that it can start.
+  // Or takes the newest list of them, although the pool may have lost a newer one.
+  Result<> accept_losses(pb::Remedy order);
   uint64_t max_bytes_stored() const;  // By the model, records and their summaries included.
   uint64_t max_bytes_in_pool();       // The part of that which is in the pool. While it is serving.
 

@@ -163,7 +163,13 @@ static Task<bool> is_drain_forgotten_by_all(Cluster& cluster, const PoolServer& 
     return server->serving() && std::ranges::count(server->status().peers(), id) > 0;
   };
   if (!members || std::ranges::any_of(*members, shows_drain)) co_return false;
-  co_return std::ranges::all_of(cluster.pool(), counts_on_it);
+  const auto remembers = [id](const PoolServer* server) {
+    return !server->serving() || std::ranges::count(server->status().seen_drained(), id) > 0;
+  };
+  // A node that has lost its disk may never have heard of it.
+  co_return std::ranges::all_of(cluster.pool(), counts_on_it) ||
+      (std::ranges::any_of(cluster.pool(), counts_on_it) &&
+       std::ranges::none_of(cluster.pool(), remembers));
 }
 
 // What is open of N743: one node does not outvote etcd about a drained node that is gone.

@@ -41,7 +41,9 @@ void give_orders_after_restore(Cluster& cluster) {
       decide_on_disk(cluster, host);
     } else if (host.remedy() == pb::TRUST_CATALOG || awaited.ends_with("trust-catalog is safe")) {
       rare_path<"sim: an operator trusts a catalog as the host advises">();
-      std::ignore = host.shard().override_start(pb::TRUST_CATALOG);
+      const bool may_be_old = cluster.pool_may_have_lost_pages() && !awaited.ends_with("is safe");
+      std::ignore = may_be_old ? host.accept_losses(pb::TRUST_CATALOG)
+                               : host.shard().override_start(pb::TRUST_CATALOG);
     } else if (cluster.pool_may_have_lost_pages() || host.may_lack_drops) {
       std::ignore = host.discard_pages();
     } else {

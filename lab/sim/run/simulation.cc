@@ -11,6 +11,7 @@ namespace tierswap::sim {
 namespace {
 
 constexpr Duration kProgressTimeout = 60s;
+constexpr Duration kLeaseWait = 34s;  // It comes on top, since an order may have to come first.
 constexpr Duration kOperatorHelpsAfter = 20s;
 constexpr Duration kRepairTime = 3s;
 constexpr Duration kRecordsAreBackAfter = 60s;  // As the runbook says.
@@ -111,12 +112,16 @@ void Simulation::order(Activity activity) {
 void Simulation::await(const char* goal, const std::function<std::string()>& obstacle) {
   spdlog::debug("waiting for the cluster to {}", goal);
   const Time start = world.now();
+  Duration waited_for_leases{};
   for (std::string found; !(found = obstacle()).empty();) {
-    if (world.now() > start + kProgressTimeout) {
+    if (world.now() > start + kProgressTimeout + std::min(waited_for_leases, kLeaseWait)) {
       cluster.log_statuses();
       violation("no progress: cannot {}: {}", goal, found);
     }
-    world.run_for(20ms + (world.now() - start) / 8);
+    const Duration step = 20ms + (world.now() - start) / 8;
+    const auto waits = [](const Host& it) { return !it.serving() && it.outlasts_a_lease(); };
+    if (std::ranges::any_of(cluster.hosts, waits)) waited_for_leases += step;
+    world.run_for(step);
   }
 }
 

@@ -121,6 +121,7 @@ void Host::on_background_change(VmId vm, PageNo page, BackgroundChange kind) {
     if (tenant.model.id() != vm) continue;
     VmModel::Page& model = tenant.model.pages.at(page / tenant.model.stride);
     if (!model.was_read && !makes_way) return;
+    if (kind == BackgroundChange::promotion) model.promoted_at = world_.now();
     model.settled_in_pool = false;
     ++model.changes;
   }
@@ -134,6 +135,7 @@ void Host::on_demoted(Daemon& daemon, VmId vm, PageNo page, Serial segment, uint
     if (!catalogs().is_listed(segment, slot))
       violation("lost data: {} page {} leaves local NVM before a catalog lists it", name, page);
     VmModel::Page& model = tenant.model.pages.at(page / tenant.model.stride);
+    model.promoted_at = Time::min();
     if (!model.is_changing()) model.settled_in_pool = true;
   }
 }

@@ -56,7 +56,8 @@ struct VmModel {
     // host's disk. That ends with a change that is not refused, or when the host acts on a read by
     // taking it out of the pool.
     bool settled_in_pool = false;
-    bool was_read = false;  // Since it settled.
+    bool was_read = false;           // Since it settled.
+    Time promoted_at = Time::min();  // When that began, unless it has moved to the pool since.
     uint64_t changes = 0;
   };
 

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kProgressTimeout = 60s;
 constexpr Duration kLeaseWait = 34s;  // It comes on top, since an order may have to come first.
+constexpr Duration kLongestPromotion = 1s;  // It may wait for etcd before its commit.
 constexpr Duration kOperatorHelpsAfter = 20s;
 constexpr Duration kRepairTime = 3s;
 constexpr Duration kRecordsAreBackAfter = 60s;  // As the runbook says.
@@ -145,7 +146,8 @@ void Simulation::note_pages_settled_in_pool() {
         for (PageNo number = 0; VmModel::Page & page : tenant.model.pages) {
           const PageLocation place =
               host.shard().location_of(tenant.model.id(), tenant.model.in_vm(number++));
-          const bool in_pool = place.in_pool() && !page.is_changing();
+          const bool in_pool = place.in_pool() && !page.is_changing() &&
+                               page.promoted_at < world.now() - kLongestPromotion;
           if (first_look) page.was_read = false;
           page.settled_in_pool = in_pool && (first_look || page.settled_in_pool);
           if (page.settled_in_pool) page.clear_may_be_lost();

@@ -23,7 +23,7 @@ struct Findings {
   Serial floor;
   Serial forgotten_catalog;  // Of a root that etcd has lost, together with its drops.
   uint32_t last_incarnation = 0;
-  bool has_segments = false;
+  bool has_manifest = false;
   bool is_known_to_pool = false;
   bool has_later_set = false;    // Than the root.
   bool is_root_current = false;  // Its set is the last that there was.
@@ -96,7 +96,7 @@ Findings sum_up(const Evidence& evidence) {
     }
     found.catalog = std::max(found.catalog, answer->catalog);
     found.fence = std::max(found.fence, answer->fence);
-    found.has_segments |= answer->has_segments;
+    found.has_manifest |= answer->has_manifest;
     found.is_known_to_pool |= answer->has_manifest || answer->has_segments;
   }
   found.last_incarnation =
@@ -140,7 +140,8 @@ std::optional<std::vector<PoolNodeId>> awaited_nodes(const Evidence& evidence,
     return found.silent_witnesses;
   }
   if (evidence.has_pool && members < 2) return std::vector<PoolNodeId>();
-  if (!found.is_known_to_pool && evidence.disk.counter == CommitCounter{}) {
+  // Segments alone may have come from a peer that their node does not list.
+  if (!found.has_manifest && evidence.disk.counter == CommitCounter{}) {
     if (auto unlisted = unlisted_nodes(evidence); !unlisted.empty()) return unlisted;
   }
   // An etcd without eras would not say if it had been emptied.

@@ -232,6 +232,17 @@ TEST(Verdict, ARootThatMayBeOldMakesAStartHearEveryNode) {
   check({
       {"a cold start", Scene().cold_start(), reboot},
       {"beside a silent node", Scene().cold_start().silent({4}), reboot, Obstacle::pool},
+      {"a gap in the numbers, and only segments",
+       Scene()
+           .disk_at({})
+           .restored()
+           .emptied({0, 1, 2, 3})
+           .on({0}, [](auto& it) { it.has_segments = true; })
+           .with([](Scene& it) {
+             it.members.erase(PoolNodeId{1});
+             it.etcd->root.clear_set();
+           }),
+       recover, Obstacle::pool},
       {"a later set", Scene().on({0}, knows_later_set).silent({4}), reboot, Obstacle::pool},
       {"an upgrade", Scene().from_release_0_1_0().silent({4}), reboot, Obstacle::pool},
       {"a restore", Scene().restored(), reboot, Obstacle::restore},

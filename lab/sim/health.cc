@@ -87,6 +87,21 @@ std::string pending_stop(Cluster& cluster) {
   return {};
 }
 
+std::string retired_witness(Cluster& cluster) {
+  for (const Host& host : cluster.hosts) {
+    const auto record = cluster.world.etcd.keys.find("disks/" + host.name());
+    if (record == cluster.world.etcd.keys.end()) continue;
+    pb::LedgerRoot root;
+    root.ParseFromString(from_json<pb::DiskRecord>(record->first, record->second)->ledger_root());
+    for (const PoolServer& gone : cluster.pool_servers) {
+      const uint32_t id = std::to_underlying(gone.options().id);
+      if (gone.retired() && std::ranges::count(root.set().witnesses(), id, &pb::Witness::node) > 0)
+        return host.name() + " still has a retired witness";
+    }
+  }
+  return {};
+}
+
 std::string owed_roll_call(Cluster& cluster) {
   const Etcd::Keys& keys = cluster.world.etcd.keys;
   const auto json_at = [&](const std::string& key) {
@@ -159,6 +174,7 @@ std::string health_problem(Cluster& cluster) {
   if (found.empty()) found = pending_stop(cluster);
   if (found.empty()) found = owed_roll_call(cluster);
   if (found.empty()) found = remains_of_retired_nodes(cluster);
+  if (found.empty()) found = retired_witness(cluster);
   if (found.empty()) found = missing_copies(cluster);
   return found.empty() ? unpaid_memory(cluster) : found;
 }
@@ -166,7 +182,9 @@ std::string health_problem(Cluster& cluster) {
 bool pool_is_full(Cluster& cluster) {
   return std::ranges::all_of(cluster.pool(), [](const PoolServer* server) {
     const pb::PoolNodeStatus status = server->status();
-    return server->draining || 100 * status.used_bytes() > 85 * status.capacity_bytes();
+    // A node this small may grant only 86% of its disk.
+    return server->draining || 100 * status.used_bytes() > 85 * status.capacity_bytes() ||
+           100 * status.used_bytes() > 97 * status.grantable_bytes();
   });
 }
 

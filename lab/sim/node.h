@@ -80,7 +80,7 @@ class Node {
   // This host has got an old disk, and has not served since. It may stop, once, when a pool node
   // that answers late tells it so.
   bool may_hear_of_old_disk = false;
-  // This host lost its disk during a start. If etcd has forgotten that start before the host served
+  // A start of this host was cut short. If etcd has forgotten that start before the host served
   // again, the host may stop, once, when it meets its fence (N740). That may arrive late.
   bool has_lost_a_start = false;
   bool has_bad_sector = false;
@@ -116,6 +116,7 @@ class Node {
   std::vector<Promise<>> awaiting_output_;
   NvmWrite last_write_;
   uint64_t last_start_that_wrote_ = 0;
+  uint64_t last_start_that_served_ = 0;
   uint64_t starts_ = 0;
   bool serving_ = false;
   uint64_t restores_at_first_start_ = 0;  // Of etcd, before the start that it lost.

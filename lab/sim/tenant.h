@@ -40,6 +40,11 @@ class Tenant {
   }
   uint32_t held_pages() const { return guest_ ? guest_->memory()->held_pages() : 0; }
   uint32_t minimum_pages();
+  // Its memory guest has swapped out to another disk, and rests. The VM then answers no read.
+  bool awaits_other_disk() {
+    return front_ && front_->pager && memory().noted_claim().swap_outs > 0 &&
+           front_->space.memory_backend().cache.claim().signature == 0;
+  }
   // Whether its memory guest, if it has one, is a member of the daemon's budget.
   bool is_counted() const;
 

@@ -136,7 +136,6 @@ Task<> lose_disk(Cluster& cluster, Node& node) {
 
   if (!node.serving()) rare_path<"sim: a disk is lost before its node has recovered">();
   node.disk_was_swapped |= !node.serving();
-  node.has_lost_a_start |= !server && node.running() && !node.serving();
   random.chance(0.5) ? node.lose_power() : node.kill();
   if (random.chance(0.2)) node.lose_rollback_marker();
   node.computer().disk.restore(snapshot.image);

@@ -242,7 +242,11 @@ void Simulation::read_everything() {
   }
   // A host cannot call a page lost while etcd lists a node that may have it.
   Time help_at = world.etcd.restores > 0 ? world.now() + kOperatorHelpsAfter : kNever;
-  await("give back every page", [&] {
+  await("give back every page", [&, began = world.now()] {
+    for (Tenant* tenant : cluster.tenants()) {
+      if (world.now() > began + kOperatorHelpsAfter && tenant->awaits_other_disk())
+        tenant->replace_guest();
+    }
     if (world.now() > help_at) {
       help_at = kNever;
       scope_.spawn(remove_nodes_that_one_saw_drain(cluster));

@@ -60,8 +60,6 @@ class Host final : public Node {
   uint32_t kernel_boots = 0;
   AllowedFailures allowed_failures;
   bool may_lack_drops = false;  // etcd has lost some that only it had, since the cluster healed.
-  // By etcd and two pool disks. Its operator then gives --take-over again.
-  bool move_may_be_forgotten = false;
   // Until the successor serves, these changes are under way, so the pages may have left the pool.
   std::multimap<VmId, PageRange> changed_by_duplicates;
   Time last_lacked_room = Time::min();

@@ -83,6 +83,8 @@ class Node {
   // A start of this host was cut short. If etcd has forgotten that start before the host served
   // again, the host may stop, once, when it meets its fence (N740). That may arrive late.
   bool has_lost_a_start = false;
+  // By etcd and two pool disks. Its operator then gives --take-over again.
+  bool move_may_be_forgotten = false;
   bool has_bad_sector = false;
   bool reads_have_failed = false;
   bool has_wrong_secret = false;  // From its next start on. Hosts only.

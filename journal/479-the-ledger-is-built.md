@@ -1,30 +1,15 @@
-# The ledger is built, and does not run yet
+# The ledger was built, and at first kept out
 
-One ledger for each host is to replace [the recovery of 0.1.0](688-recovery-in-release-0-1-0.md). [`lab/spec/ledger.md`](../lab/spec/ledger.md) has the protocol, and `ledger.pml` the model, with a planted flaw for each of its 32 rules.
-In commit 42892d30 it runs, and the former protocol is deleted. Journal pages 475, 476, 481 and 482 there have the designs, and every test that changed or went.
-It replaces the protocol here only after four gates: 60,000 mixed seeds, the audit, 50 campaign runs and an independent attack. None has been run.
+One ledger for each host was to replace [the recovery of 0.1.0](688-recovery-in-release-0-1-0.md). It ran in commit 42892d30, but had passed none of its four gates: 60,000 mixed seeds, the audit, 50 campaign runs and an independent attack. So it stayed out of the tree.
+This page records that state. [520](520-a-restore-that-nobody-announces.md) and [521](521-the-ledger-under-60000-seeds.md) say what became of it.
 
-That commit is in the history, but none of its changes is in this tree: the merge "Keep the ledger in the history" took nothing from it. To go on, where `M` is that merge:
+## What blocked the gates
 
-    git switch -c ledger 42892d30
-    git merge M^ && git merge -s ours M && git merge main
-
-## What blocks the gates
-
-1. **A restore of etcd that nobody announces gives stale pages that 0.1.0 did not.** Eight scripted tests (482) play one beside a lost host disk and a lost or old pool disk. They were changed to announce it, and **that change is not accepted.**
-   Pool nodes used to copy what only etcd had, and a recovery heard them all. Now it trusts a root that looks current. Two ways out, both untried:
-   a recovery hears every pool node and needs an order whenever any witness is lost or has rebooted, or witnesses copy each host's sealed root from etcd, so that an older one shows.
-2. **`trust-catalog` can bring back a freed or overwritten page.** In mixed seed 50026 (at 08904d39) a host was cut off from the pool, so only etcd recorded a free. Then etcd was restored, and the host lost its disk. The host waited for an order, got this one, and served the freed page.
-   The simulated operator now discards pages there, as it did after a lost refusal, and the runbook names the condition. That changes a check, and has had no independent review. A real operator may not know that the condition holds.
-3. **Two tests of `OldDiskOnABranch` read a stale page, and were removed** (476). The rollback marker goes back with the disk, which is the fault model's third exception. Ten tests of a daemon that is put back with its memory went for the same reason. 0.1.0 passed them all.
-4. **No changed or removed test has had its independent check.** Check first the promises that became waits:
-   - After a general power cut or a cold start of etcd, a rebooted host waits for every pool node.
-   - A host that is down while most of its witnesses drain or lose their disks needs an order.
-   - An overwrite of a pool page that is in flight when etcd and the third witness fail waits, where it was refused. In a pool of two, etcd alone is enough.
-   - A recovery from what 0.1.0 left needs an order.
-5. **Two failures at 1f904989 have not been looked into.** Neither reports a wrong page.
-   - Plain seed 378: `host/1 stopped without cause: another daemon has taken over this host's VMs`.
-   - `GuestPage.UnchangedPagesWithGoodCopiesAreNotWrittenAgain` keeps 10 copies, and expects more than 16. That commit still has the change of [451](451-leaving-hot-pages-mapped.md), with which this test failed here too.
+1. **A restore of etcd that nobody announced gave stale pages that 0.1.0 did not.** Eight scripted tests ([482](482-the-pools-tests-under-the-ledger.md)) were changed to announce it, and an independent review refused that.
+2. **`trust-catalog` could bring back a freed or overwritten page, and did not say so.** In mixed seed 50026 (at 08904d39) only etcd recorded a free. It was restored, and the host lost its disk.
+3. **Two tests of `OldDiskOnABranch` read a stale page, and were removed** ([476](476-the-hosts-tests-under-the-ledger.md)).
+4. **No changed or removed test had had its independent check.**
+5. **Two failures at 1f904989 had not been looked into:** plain seed 378, and a test that failed with the change of [451](451-leaving-hot-pages-mapped.md).
 
 ## Figures
 
@@ -39,19 +24,4 @@ All are from a shared machine with a load of about 100 on 32 cores.
 | Unit and scripted tests | At 1f904989, 982 of 1,475 were run, and one fails |
 | Tests of processes | 18 modules pass, among them swap disks, memory guests, restores, eras, the lease and the operator's commands. So does `last_release_test`, which interrupts an upgrade under running guests. That was before the last merge |
 
-The last thousand or so seeds still found a loop without end in the host, and a wait that named the wrong reason. Both are mended. Expect more from 60,000.
-
-## What else remains
-
-- Port the audit and the campaign, which still model third records.
-- Run the whole of `make test`, above all `tests/security`, and `make lint`. Only `data_race_test` has run under the thread sanitizer.
-- Run the planted bugs. Fifteen now patch the host's new code, and only their text was checked. The pool's six were run.
-- Run both Spin suites there. The large one has not run whole since the rule that it found, nor the small one since the model gained copying between nodes. `lease.pml` and `pool_reuse.pml` still model the former order of a start.
-- See that 10,000 seeds reach every `rare_path`.
-- Settle the known bugs, `lab/sim/README.md`, and the glossary's "third record". `kBackgroundChangeTimeout` and `kCounterPublishInterval` are unused.
-- Measure `bench fleet --guests nbd` and the durable writes on a quiet machine.
-- Handing a VM's pool pages to another host is not designed.
-
-## Where an attack should begin
-
-Restores beside lost disks, in pools of two and three. A change of the set whose answer from etcd is lost, followed by a restart. An upgrade from 0.1.0 that is interrupted and then loses a disk. A witness that lies about its boot id or disk id.
+The last thousand or so seeds still found a loop without end in the host, and a wait that named the wrong reason. Both were mended.

@@ -39,4 +39,3 @@ That is 1,225 lines in place of 2,789. Signed departures stay. They keep a drain
 - A host that is down while most of its witnesses drain needs an order, although nothing was lost. No pool node can change a host's set.
 - A replaced process of a pool node that cannot reach etcd can still take one copy of a segment. Repair replaces it once the partner learns the new address.
 - Each node lists its peers' ledgers every second, about 50 bytes for each host.
-- Pool nodes no longer notice a restore of etcd that nobody announces. [Journal 482](482-the-pools-tests-under-the-ledger.md) names the tests that show it.

@@ -1,22 +1,9 @@
 # The pool's tests under the ledger
 
-These lists are for an independent check, which only the first has had. [Journal 476](476-the-hosts-tests-under-the-ledger.md) has the host's. Tests in which only a message's name or the protocol's number changed are left out.
+These lists were made for an independent check. [Journal 476](476-the-hosts-tests-under-the-ledger.md) has the host's. Tests in which only a message's name or the protocol's number changed are left out.
 
-## Check these first: a restore must now be announced
-
-These eight restored etcd without beginning an era. The former protocol still gave right answers in them. **Under the ledger each read a stale page,** so each now announces its restore, as etcd's supervisor does.
-In each, the host loses its disk too, and a pool disk is lost or old. So an external etcd whose restore nobody announces is a wider hole than it was. It could already cost a write that only etcd had recorded.
-
-**An independent review did not accept this change.** It blocks the ledger's release until these eight pass as they were.
-
-| Test | It now expects |
-|---|---|
-| `PoolWitness.NorIfOnlyItsPartnerHadEverHeardOfIt`, `.AHandOverCountsForNothingWhileAWitnessOfALaterTermMayBeDown` | A wait for the absent node, then an order, and then every page |
-| `PoolWitness.AHandOverThatItsMakerForgotAndOutlivedProvesNothing`, `.AnEmptiedNodeThatLooksNewDoesNotVouchForItsEmptiedPartner` | A wait for any order, where it was `discard-pages` |
-| `PoolWitness.NorDoesOneThatItForgotByGoingBackToAnOldDisk` | No stale page, as before |
-| `ThirdRecord.AMarkerFromAnotherDiskHidesNone`, `.TwoNodesThatRebootTogetherWaitForAnAbsentOneThatMayHaveIt`, `.OneThatOnlyEtcdHadIsNotMissedThoughAThirdNodeIsBack` (was `AThirdNodeCopiesOneThatOnlyEtcdHas`) | A wait that offers `trust-catalog`, where only `discard-pages` was |
-
-`HiddenPartner` announces its restore too. Without that it read only right pages, but did not wait.
+Eight tests that restore etcd without beginning an era read stale pages at first, and were changed to announce it. An independent review refused that. They have their former faults and checks again, as `UnannouncedRestore` and `ForgottenThirdRecord`; see [520](520-a-restore-that-nobody-announces.md).
+That check also brought back a test of a full node that reboots, in `CatchingUp`.
 
 ## Tests of promises that have changed
 

@@ -28,7 +28,9 @@ class Host final : public Node {
   bool outlasts_a_lease() const { return waiting_for().starts_with("the lease of"); }
 
   pb::Remedy remedy() const { return daemon_ ? daemon_->shard.status().remedy() : pb::NO_REMEDY; }
-  Result<> discard_pages();           // An operator gives up its pool pages, so that it can start.
+  Result<> discard_pages();  // An operator gives up its pool pages, so that it can start.
+  // Or takes the newest list of them, although the pool may have lost a newer one.
+  Result<> accept_losses(pb::Remedy order);
   uint64_t max_bytes_stored() const;  // By the model, records and their summaries included.
   uint64_t max_bytes_in_pool();       // The part of that which is in the pool. While it is serving.
 
@@ -58,8 +60,6 @@ class Host final : public Node {
   uint32_t kernel_boots = 0;
   AllowedFailures allowed_failures;
   bool may_lack_drops = false;  // etcd has lost some that only it had, since the cluster healed.
-  // By etcd and two pool disks. Its operator then gives --take-over again.
-  bool move_may_be_forgotten = false;
   // Until the successor serves, these changes are under way, so the pages may have left the pool.
   std::multimap<VmId, PageRange> changed_by_duplicates;
   Time last_lacked_room = Time::min();

@@ -11,6 +11,8 @@ namespace tierswap::sim {
 namespace {
 
 constexpr Duration kProgressTimeout = 60s;
+constexpr Duration kLeaseWait = 34s;  // It comes on top, since an order may have to come first.
+constexpr Duration kLongestPromotion = 1s;  // It may wait for etcd before its commit.
 constexpr Duration kOperatorHelpsAfter = 20s;
 constexpr Duration kRepairTime = 3s;
 constexpr Duration kRecordsAreBackAfter = 60s;  // As the runbook says.
@@ -111,12 +113,16 @@ void Simulation::order(Activity activity) {
 void Simulation::await(const char* goal, const std::function<std::string()>& obstacle) {
   spdlog::debug("waiting for the cluster to {}", goal);
   const Time start = world.now();
+  Duration waited_for_leases{};
   for (std::string found; !(found = obstacle()).empty();) {
-    if (world.now() > start + kProgressTimeout) {
+    if (world.now() > start + kProgressTimeout + std::min(waited_for_leases, kLeaseWait)) {
       cluster.log_statuses();
       violation("no progress: cannot {}: {}", goal, found);
     }
-    world.run_for(20ms + (world.now() - start) / 8);
+    const Duration step = 20ms + (world.now() - start) / 8;
+    const auto waits = [](const Host& it) { return !it.serving() && it.outlasts_a_lease(); };
+    if (std::ranges::any_of(cluster.hosts, waits)) waited_for_leases += step;
+    world.run_for(step);
   }
 }
 
@@ -140,7 +146,8 @@ void Simulation::note_pages_settled_in_pool() {
         for (PageNo number = 0; VmModel::Page & page : tenant.model.pages) {
           const PageLocation place =
               host.shard().location_of(tenant.model.id(), tenant.model.in_vm(number++));
-          const bool in_pool = place.in_pool() && !page.is_changing();
+          const bool in_pool = place.in_pool() && !page.is_changing() &&
+                               page.promoted_at < world.now() - kLongestPromotion;
           if (first_look) page.was_read = false;
           page.settled_in_pool = in_pool && (first_look || page.settled_in_pool);
           if (page.settled_in_pool) page.clear_may_be_lost();
@@ -235,7 +242,11 @@ void Simulation::read_everything() {
   }
   // A host cannot call a page lost while etcd lists a node that may have it.
   Time help_at = world.etcd.restores > 0 ? world.now() + kOperatorHelpsAfter : kNever;
-  await("give back every page", [&] {
+  await("give back every page", [&, began = world.now()] {
+    for (Tenant* tenant : cluster.tenants()) {
+      if (world.now() > began + kOperatorHelpsAfter && tenant->awaits_other_disk())
+        tenant->replace_guest();
+    }
     if (world.now() > help_at) {
       help_at = kNever;
       scope_.spawn(remove_nodes_that_one_saw_drain(cluster));

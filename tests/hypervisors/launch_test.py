@@ -18,7 +18,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tests.harness.cluster import Cluster
-from tests.harness.known_bugs import known_bug
 from tests.harness.libvirt_host import NOBODY, open_to_nobody
 from tests.harness.nbd_client import NbdClient
 from tests.harness.processes import PATIENCE_S, TIERSWAP, is_running, run, wait_until
@@ -303,27 +302,34 @@ class SwapDiskStartTest(unittest.TestCase):
 
 
 class TransientDiskTest(unittest.TestCase):
-    @known_bug("N900", "2097152 != 6291456")
     def test_it_has_the_quota_that_was_last_set_and_not_that_of_the_xml(self):
         cluster = self.enterContext(Cluster(hosts=3, etcd_nodes=1))
-        cluster.add_vm("swap", size="8MiB", quota="2MiB")
-        disk = {"driver": "nbd", "node-name": "swap", "server": {"type": "unix", "path": "/elsewhere.nbd"},
+        uri = cluster.add_vm("swap", size="8MiB", quota="2MiB")
+        disk = {"driver": "nbd", "node-name": "swap", "server": {"type": "unix", "path": uri.partition("socket=")[2]},
                 "export": "tierswap=swap,size=8388608,quota=2097152"}
+
+        sources = []
 
         def quota_on(host, *options):
             qemu = self.enterContext(subprocess.Popen(
                 [Path(TIERSWAP).with_name("tierswap-qemu"), "-name", "web", "-m", "16", "-S", "-nodefaults", "-display", "none",
-                 "-qmp", "stdio", "-blockdev", json.dumps(disk), *options], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                 "-uuid", "11111111-1111-1111-1111-111111111111", "-qmp", "stdio", "-blockdev", json.dumps(disk), *options],
+                stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                 env={**os.environ, "TIERSWAP_SOCKETS": str(cluster.dir / f"run/host{host}")}))
             self.addCleanup(qemu.kill)
             qemu.stdin.write(b'{"execute": "qmp_capabilities"}\n')
             qemu.stdin.flush()
             self.assertIn(b"QMP", qemu.stdout.readline())
             self.assertIn(b"return", qemu.stdout.readline())
-            return cluster.vm(f"swap@{host}")["quota_bytes"]
+            for source in sources:  # As at the end of a migration.
+                source.kill()
+                source.wait()
+            sources.append(qemu)
+            return cluster.vm(f"swap@{host}" if host else "swap")["quota_bytes"]
 
+        self.assertEqual(quota_on(0), 2 << 20)
         cluster.command("vm", "set", "swap", "--quota", "6MiB")
-        self.assertEqual(quota_on(1), 6 << 20)
+        self.assertEqual(quota_on(1, "-incoming", "defer"), 6 << 20)
         cluster.command("vm", "set", "swap@1", "--quota", "4MiB")
         self.assertEqual(quota_on(2, "-incoming", "defer"), 4 << 20)
 

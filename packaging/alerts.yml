@@ -51,6 +51,12 @@ groups:
         annotations:
           summary: "A guest of {{ $labels.instance }} cannot reach its daemon. See GUEST_CUT_OFF."
 
+      - alert: TierswapGuestPaused
+        expr: tierswap_paused_guests > 0
+        labels: {severity: page}
+        annotations:
+          summary: "QEMU has paused a guest of {{ $labels.instance }} on a swap disk's error. See GUEST_PAUSED."
+
       - alert: TierswapPageUnreadable
         expr: tierswap_unreadable_guests > 0
         for: 30s

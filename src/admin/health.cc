@@ -77,6 +77,8 @@ constexpr ProblemKind kNoThirdRecord{
 constexpr ProblemKind kGuestCutOff{
     "GUEST_CUT_OFF", "Let its hypervisor run, and reach the VM's socket. It waits until then.",
     true};
+constexpr ProblemKind kGuestPaused{
+    "GUEST_PAUSED", "If the VM is at its quota, raise that. Then resume the guest.", true};
 constexpr ProblemKind kPageUnreadable{
     "PAGE_UNREADABLE", "Mend the disk that holds it. The guest goes on once it reads right.", true};
 constexpr ProblemKind kStalled{"STALLED", "Fix any other problem first; then add what is short.",
@@ -300,6 +302,9 @@ class ProblemFinder {
     report_blocked(shard, pb::POOL_ACCESS, kWaitingForPool);
     for (const pb::VmStatus& vm : shard.vms()) {
       if (vm.cut_off()) report(kGuestCutOff, vm.spec().name() + " is not attached to the daemon");
+      if (vm.is_paused())
+        report(kGuestPaused,
+               "QEMU has paused the guest of " + vm.spec().name() + " on a disk error");
       if (vm.memory().has_unreadable_page()) report_unreadable(vm);
       if (is_thrashing(vm)) report_thrashing(vm);
     }
@@ -429,7 +434,8 @@ std::vector<std::string> not_ready(const ClusterView& view) {
   for (const Problem& problem : ProblemFinder(view).problems) {
     const bool is_a_guests = problem.code == kOutOfQuota.code || problem.code == kOutOfRoom.code ||
                              problem.code == kGuestCutOff.code || problem.code == kStalled.code ||
-                             problem.code == kPageUnreadable.code;
+                             problem.code == kPageUnreadable.code ||
+                             problem.code == kGuestPaused.code;
     const bool blocks_readiness =
         (problem.critical && !is_a_guests) || problem.code == kPoolUnreachable.code;
     if (blocks_readiness && (nodes.empty() || nodes.back() != problem.node))

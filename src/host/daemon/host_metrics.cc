@@ -128,6 +128,8 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
   metrics.number("vms", "VMs served.", labels, shard.vms_size());
   metrics.number("cut_off_guests", "Guests that are not attached to the daemon.", labels,
                  std::ranges::count_if(shard.vms(), &pb::VmStatus::cut_off));
+  metrics.number("paused_guests", "Guests that QEMU has paused on an error from a swap disk.",
+                 labels, std::ranges::count_if(shard.vms(), &pb::VmStatus::is_paused));
   metrics.number("unreadable_guests", "Guests that wait for a page which does not read right.",
                  labels, std::ranges::count_if(shard.vms(), [](const pb::VmStatus& vm) {
                    return vm.memory().has_unreadable_page();

@@ -14,6 +14,7 @@
 #include "daemon/files.h"
 #include "format/checksum.h"
 #include "host/daemon/tuning.h"
+#include "host/nbd/pause_note.h"
 
 namespace tierswap {
 namespace {
@@ -222,6 +223,7 @@ void VmSockets::close(const std::string& vm) {
   for (const std::string& file : locked_files(entry.paths)) ::unlink(file.c_str());
   ::unlink(attach::guard_path(entry.paths.nbd()).c_str());
   ::unlink(attach::guard_path(entry.paths.memory()).c_str());
+  ::unlink(nbd::pause_note_path(entry.paths.nbd()).c_str());
   ::unlink(attach::progress_path(entry.paths.nbd()).c_str());
 }
 

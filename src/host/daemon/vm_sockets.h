@@ -48,6 +48,9 @@ class VmSockets {
   std::optional<std::string> user_of(const std::string& vm) const;
   // Whether the VM has no sockets, or a memory guest that has yet to attach again.
   bool is_cut_off(const std::string& vm) const;
+  bool has_paused_guest(const std::string& opened_vm) const {
+    return vms_.at(opened_vm).front_ends->disk->has_paused_guest();
+  }
 
   const pb::VmSockets& paths(const std::string& opened_vm) { return vms_.at(opened_vm).paths; }
   MemoryEndpoint& memory(const std::string& opened_vm) {

@@ -26,11 +26,13 @@ class Export final : public NbdExport {
         spec_(backend.space.spec()),
         mode_(mode),
         lease_(backend.lease),
+        guest_wait_(backend.metrics.guest_wait),
         guard_(attach::guard_path(socket)),
         listener_(std::move(listener)),
         shared_{
             .disk{loop_, shard, backend, write_timeout},
             .copy{socket, spec_.size_bytes()},
+            .pause{loop_, socket},
             .changes{loop_, borrowed, tuning::kNbdReservedChangeBytes, tuning::kNbdMaxBudgetBytes},
             .reads{
                 .ready{loop_, borrowed, tuning::kNbdReservedReadBytes, tuning::kNbdMaxBudgetBytes},
@@ -38,11 +40,17 @@ class Export final : public NbdExport {
                          tuning::kNbdReservedRetryBytes}},
             .session_ended = Signal(loop_)} {
     scope_.spawn(accept_loop());
+    // QEMU does not connect again until it has a request.
+    if (shared_.pause.is_paused()) counting_.spawn(count_pauses());
   }
 
   ~Export() override {
     loop_.stop();
     thread_.join();
+  }
+
+  bool has_paused_guest() const override {
+    return shared_.pause.is_paused() && !mode_.disk_clients().has_hypervisor_exited();
   }
 
  private:
@@ -80,7 +88,17 @@ class Export final : public NbdExport {
     if (!lease_.is_held() && !co_await await_lease(*socket)) co_return;
     Bytes unused(socket->input());
     socket.reset();
+    if (role == DiskClients::Role::hypervisor && counting_.size() == 0)
+      counting_.spawn(count_pauses());
     co_await on_thread_.call(run_session(client.socket, std::move(unused), role));
+  }
+
+  Task<> count_pauses() {
+    for (;;) {
+      const bool was_paused = has_paused_guest();
+      co_await shard_.sleep(tuning::kNbdPauseCountInterval);
+      if (was_paused && has_paused_guest()) guest_wait_ += tuning::kNbdPauseCountInterval;
+    }
   }
 
   // The client's requests stay in its socket meanwhile. False if it hangs up.
@@ -152,6 +170,7 @@ class Export final : public NbdExport {
   const pb::VmSpec& spec_;
   VmMode& mode_;
   Lease& lease_;
+  Duration& guest_wait_;
   std::string guard_;
   std::unique_ptr<UnixListener> listener_;
   size_t connections_ = 0;
@@ -166,6 +185,7 @@ class Export final : public NbdExport {
     loop_.run();
   }};
 
+  Scope counting_;
   Scope scope_;
 };
 

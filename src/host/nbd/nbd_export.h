@@ -32,6 +32,9 @@ class NbdExport {
                                                  const std::filesystem::path& socket,
                                                  Duration write_timeout);
   virtual ~NbdExport() = default;
+
+  // Whether its hypervisor has paused its guest on an error from this disk.
+  virtual bool has_paused_guest() const = 0;
 };
 
 }  // namespace tierswap

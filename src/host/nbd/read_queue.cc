@@ -77,7 +77,7 @@ Task<> ReadQueue::attempt(Read read, Charge& charge, Progress& progress) {
   progress.status = status;
   progress.ended.notify();
   if (status == Status::io) {
-    socket_.send(reply_header(read.cookie, Status::io), std::move(charge));
+    refuse(read, Status::io, std::move(charge));
   } else if (is_long) {
     co_return;
   } else if (running_.size() == 1 && socket_.input().empty()) {
@@ -102,11 +102,16 @@ Task<> ReadQueue::send_in_chunks(Read read) {
   socket_.end_long_reply();
 }
 
+void ReadQueue::refuse(const Read& read, Status status, Charge charge) {
+  on_failure_(read.offset);
+  socket_.send(reply_header(read.cookie, status), std::move(charge));
+}
+
 // Beyond the bound a read fails with ENOMEM. The alternative, to stop reading the socket, would
 // block writes too.
 void ReadQueue::park(Read read, Charge charge) {
   if (shared_.parked >= tuning::kNbdMaxParkedReads) {
-    return socket_.send(reply_header(read.cookie, Status::no_memory), std::move(charge));
+    return refuse(read, Status::no_memory, std::move(charge));
   }
   ++shared_.parked;
   parked_.push_back(read);

@@ -38,8 +38,15 @@ class ReadQueue {
     std::optional<PageNo> awaited{};  // While it is parked: the page, if that is known.
   };
 
-  ReadQueue(Loop& loop, SwapDisk& disk, ClientSocket& socket, Shared& shared, Accounts& accounts)
-      : loop_(loop), disk_(disk), socket_(socket), shared_(shared), accounts_(accounts) {}
+  // `on_failure` is given the offset of each read that fails.
+  ReadQueue(Loop& loop, SwapDisk& disk, ClientSocket& socket, Shared& shared, Accounts& accounts,
+            std::function<void(uint64_t)> on_failure)
+      : loop_(loop),
+        disk_(disk),
+        socket_(socket),
+        shared_(shared),
+        accounts_(accounts),
+        on_failure_(std::move(on_failure)) {}
   ~ReadQueue() { shared_.parked -= parked_.size(); }
 
   // Returns once the read has started or is parked. Until then it waits only for reads that are
@@ -61,6 +68,7 @@ class ReadQueue {
   Task<> serve(Read read, Charge charge, bool is_retry);
   Task<> attempt(Read read, Charge& charge, Progress& progress);
   Task<> send_in_chunks(Read read);
+  void refuse(const Read& read, Status status, Charge charge);
   void park(Read read, Charge charge);
   Task<> retry_parked_loop();
 
@@ -69,6 +77,7 @@ class ReadQueue {
   ClientSocket& socket_;
   Shared& shared_;
   Accounts& accounts_;
+  std::function<void(uint64_t)> on_failure_;
   std::deque<Read> parked_;
   Scope running_;
   Scope retrying_;  // Empty unless reads are parked.

@@ -47,7 +47,8 @@ Session::Session(LinuxLoop& loop, Shared& shared, int socket, ByteView unused, b
       changes_(shared.changes),
       read_accounts_{Budget::Account(shared.reads.ready), Budget::Account(shared.reads.retried)},
       socket_(loop, socket, unused),
-      reads_(loop, shared.disk, socket_, shared.reads, read_accounts_) {
+      reads_(loop, shared.disk, socket_, shared.reads, read_accounts_,
+             [this](uint64_t offset) { note_failure(offset); }) {
   ++sessions_in_process;
   shared_.sessions.push_back(this);
 }
@@ -92,6 +93,9 @@ Task<> Session::request_loop() {
     const Request& request = chunk.request;
     if (is_valid_read(chunk) && shared_.copy.is_incomplete()) chunk.validity = Status::io;
     if (request.command == Command::disconnect) break;
+    // QEMU flushes its disks as it pauses.
+    if (is_hypervisor_ && request.command != Command::flush)
+      shared_.pause.on_request(request.offset, request.length);
     if (bytes_this_turn >= tuning::kNbdBytesPerTurn) {
       co_await loop_.yield();
       bytes_this_turn = 0;
@@ -135,7 +139,16 @@ bool Session::may_read(const Request& read) {
 // QEMU answers a refusal by pausing its guest, and never resumes it. But a refusal is what ends a
 // migration to a host that has no room.
 OnTimeout Session::on_timeout() const {
-  return is_hypervisor_ && !shared_.copy.is_incomplete() ? OnTimeout::try_again : OnTimeout::refuse;
+  return has_running_guest() ? OnTimeout::try_again : OnTimeout::refuse;
+}
+
+void Session::note_failure(uint64_t offset) {
+  if (has_running_guest()) shared_.pause.on_failure(offset);
+}
+
+void Session::answer(const Request& request, Status status, Charge charge) {
+  if (status != Status::ok) note_failure(request.offset);
+  socket_.send(reply_header(request.cookie, status), std::move(charge));
 }
 
 Task<> Session::serve(Chunk chunk, Charge charge) {
@@ -144,11 +157,11 @@ Task<> Session::serve(Chunk chunk, Charge charge) {
     co_await write(chunk, std::move(charge));
   } else if (chunk.validity != Status::ok || request.command == Command::flush) {
     // Whatever has been answered is durable already.
-    socket_.send(reply_header(request.cookie, chunk.validity), std::move(charge));
+    answer(request, chunk.validity, std::move(charge));
   } else {
     Result<> result = co_await shared_.disk.zero(request.offset, request.length, on_timeout());
     if (result) result = shared_.copy.record(request.offset, request.length);
-    socket_.send(reply_header(request.cookie, status_of(result)), std::move(charge));
+    answer(request, status_of(result), std::move(charge));
   }
 }
 
@@ -166,7 +179,7 @@ Task<> Session::write(const Chunk& chunk, Charge charge) {
     --whole->running;
   }
   if (whole->all_arrived && whole->running == 0) {
-    socket_.send(reply_header(chunk.request.cookie, whole->status), std::move(charge));
+    answer(chunk.request, whole->status, std::move(charge));
     // A client that sends one write at a time waits for each, so poll for its next request.
     if (came_alone && number == writes_begun_) loop_.expect_requests_for(poll_time());
   }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "host/nbd/incoming_copy.h"
+#include "host/nbd/pause_note.h"
 #include "host/nbd/read_queue.h"
 
 namespace tierswap::nbd {
@@ -16,6 +17,7 @@ class Session {
   struct Shared {
     SwapDisk disk;
     IncomingCopy copy;
+    PauseNote pause;
     Budget changes;
     ReadQueue::Shared reads;
     Signal session_ended;
@@ -46,6 +48,9 @@ class Session {
   bool may_change();
   bool may_read(const Request& read);
   OnTimeout on_timeout() const;
+  bool has_running_guest() const { return is_hypervisor_ && !shared_.copy.is_incomplete(); }
+  void note_failure(uint64_t offset);
+  void answer(const Request& request, Status status, Charge charge);
 
   Task<> serve(Chunk chunk, Charge charge);  // Copies the chunk's data before it first waits.
   Task<> write(const Chunk& chunk, Charge charge);

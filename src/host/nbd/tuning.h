@@ -94,4 +94,9 @@ constexpr size_t kNbdMaxCopiedRanges = 1024;
 // has ended. That takes a few turns of two loops.
 constexpr Duration kNbdLeavingPollInterval = 1ms;
 
+// Requests may still arrive for this long after the error at which QEMU pauses its guest.
+constexpr Duration kNbdTimeToPause = 1s;
+// How often such a pause is added to the guest's stall.
+constexpr Duration kNbdPauseCountInterval = 1s;
+
 }  // namespace tierswap::tuning

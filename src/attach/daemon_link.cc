@@ -64,12 +64,13 @@ Result<> DaemonLink::lock() {
   return fail(Code::conflict, "the VM at " + options_.socket + " has a guest already");
 }
 
-void DaemonLink::free(PageRange pages) {
+bool DaemonLink::free(PageRange pages) {
   const std::scoped_lock turn(one_free_at_a_time_);
   std::unique_lock lock(mutex_);
   freeing_ = pages;
   if (admitted_) attach::send_free(socket_, pages);
-  freed_.wait(lock, [this] { return !freeing_; });
+  freed_.wait(lock, [this] { return !freeing_ || is_released_; });
+  return !freeing_;
 }
 
 Result<> DaemonLink::connect() {
@@ -98,6 +99,15 @@ Result<> DaemonLink::follow_next_notice() {
     return {};
   }
   const std::scoped_lock lock(mutex_);
+  if (notice->kind == attach::Notice::Kind::released) {
+    options_.on_release();
+    admitted_ = false;
+    is_released_ = true;
+    freed_.notify_one();
+    lock_ = Fd();
+    socket_ = Fd();
+    return fail(Code::cancelled);
+  }
   if (notice->kind == attach::Notice::Kind::freed) {
     freeing_.reset();
     freed_.notify_one();

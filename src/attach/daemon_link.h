@@ -1,6 +1,6 @@
 // A guest's connection to whichever daemon serves its VM. A background thread acts on the daemon's
-// notices, and reconnects whenever the connection breaks. PagedMemory owns it. `on_stop` is called
-// on that thread.
+// notices, and reconnects whenever the connection breaks. PagedMemory owns it. `on_stop` and
+// `on_release` are called on that thread.
 #pragma once
 
 #include <condition_variable>
@@ -21,6 +21,7 @@ class DaemonLink {
     attach::Hello hello;
     std::vector<int> descriptors;  // They outlive the link.
     std::function<void(const Error&)> on_stop;
+    std::function<void()> on_release;
     bool waits_for_daemon = false;
   };
 
@@ -28,8 +29,9 @@ class DaemonLink {
   static Result<std::unique_ptr<DaemonLink>> open(Options options);
   ~DaemonLink();
 
-  // Returns once a daemon has freed the pages. Any thread may call it.
-  void free(PageRange pages);
+  // Returns once a daemon has freed the pages, or false if the guest has been released. Any thread
+  // may call it.
+  [[nodiscard]] bool free(PageRange pages);
 
  private:
   explicit DaemonLink(Options options) : options_(std::move(options)) {}
@@ -47,8 +49,9 @@ class DaemonLink {
   Fd closing_;  // An eventfd that tells the thread to end.
 
   std::mutex one_free_at_a_time_;
-  std::mutex mutex_;  // For the next two members, and for sending on `socket_`.
+  std::mutex mutex_;  // For the next three members, and for sending on `socket_`.
   bool admitted_ = false;
+  bool is_released_ = false;
   std::optional<PageRange> freeing_;
   std::condition_variable freed_;
 

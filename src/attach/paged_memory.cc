@@ -1,5 +1,6 @@
 #include "attach/paged_memory.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -95,6 +96,7 @@ Result<std::unique_ptr<PagedMemory>> PagedMemory::attach(Options options) {
                 .resident_limit = static_cast<uint32_t>(limit)},
       .descriptors = parts->descriptors(),
       .on_stop = options.on_stop ? std::move(options.on_stop) : print_and_exit,
+      .on_release = [&faults = parts->faults] { faults.reset(); },
       .waits_for_daemon = options.waits_for_daemon,
   });
   if (!link) return fail(link);
@@ -109,7 +111,10 @@ PagedMemory::~PagedMemory() = default;
 
 void PagedMemory::free(PageRange pages) {
   ensure(pages.end() * kPageSize <= bytes_.size(), "freed pages are the guest's");
-  parts_->link->free(pages);
+  if (parts_->link->free(pages)) return;
+  ::fallocate(parts_->memory.fd.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+              static_cast<off_t>(pages.first * kPageSize),
+              static_cast<off_t>(pages.count * kPageSize));
 }
 
 Result<Mapping> PagedMemory::map_fault_stamps() const {

@@ -54,6 +54,8 @@ struct Notice {
     admitted,  // The guest may call MADV_HUGEPAGE on the pages, which are all or none.
     freed,     // The range that the guest last sent now reads as zeros.
     unmap,     // The guest should call MADV_DONTNEED on the pages, which keeps their contents.
+    released,  // No page is swapped out. The guest closes its userfaultfd, and needs no daemon
+               // again.
   };
 
   Kind kind = Kind::admitted;

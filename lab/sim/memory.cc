@@ -43,7 +43,8 @@ Result<> Memory::install(PageNo first, ByteView contents) {
     frame.content = content_id_of(contents.substr(count++ * kPageSize, kPageSize));
     frame.present = frame.mapped = true;
     frame.is_protected = false;
-    if (++resident_ > binding_limit_) violation("over the resident limit of {}", binding_limit_);
+    ++resident_;
+    if (held_pages() > binding_limit_) violation("over the resident limit of {}", binding_limit_);
   }
   const PageRange range = range_around(first);
   if (range.end() <= pages() && std::ranges::all_of(frames(range), &Frame::present) &&
@@ -53,6 +54,13 @@ Result<> Memory::install(PageNo first, ByteView contents) {
   audit();
   wake({first, count});
   return {};
+}
+
+Result<> Memory::install_protected(PageNo first, ByteView contents) {
+  const Result<> installed = install(first, contents);
+  for (Frame& frame : frames({first, static_cast<uint32_t>(contents.size() / kPageSize)}))
+    frame.is_protected = true;
+  return installed;
 }
 
 bool Memory::protect(PageRange pages) {
@@ -127,11 +135,11 @@ void Memory::set_resident_limit(uint32_t pages) {
   if (resident_ <= pages) binding_limit_ = pages;
 }
 
-Task<ContentId> Memory::access(PageNo page, std::optional<ContentId> replacement) {
+Task<ContentId> Memory::access(PageNo page, std::optional<ContentId> replacement, int32_t thread) {
   Frame& frame = frames_.at(page);
   while (!frame.present || (replacement && frame.is_protected)) {
     const auto hole = replacement ? Fault::Kind::write_hole : Fault::Kind::read_hole;
-    const Fault fault{page, frame.present ? Fault::Kind::write_protected : hole};
+    const Fault fault{page, frame.present ? Fault::Kind::write_protected : hole, false, thread};
     // Before the thread sleeps, the kernel looks again only at the page table. So the thread also
     // sleeps on a page that has meanwhile been installed, woken and unmapped.
     if (world_.random().chance(0.02)) {

@@ -14,6 +14,8 @@ namespace tierswap::sim {
 
 class Memory final : public GuestMemory, public std::enable_shared_from_this<Memory> {
  public:
+  static constexpr int32_t kCopier = 1;  // The thread with which its hypervisor copies it.
+
   // Holding more than `resident_limit` pages ends the simulation. A guest may ignore the
   // requests to unmap its pages.
   Memory(World& world, Loop& daemon, uint32_t pages, uint32_t resident_limit, bool unmaps);
@@ -22,9 +24,11 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   void observe(Observer* observer) override;
   std::vector<PageRange> present() const override;
   bool is_present(PageNo page) const override { return frames_.at(page).present; }
+  bool is_bulk(const Fault& fault) override { return fault.thread == kCopier; }
   Task<PageRange> next_free() override;
   void finish_free() override;
   Result<> install(PageNo first, ByteView contents) override;
+  Result<> install_protected(PageNo first, ByteView contents) override;
   bool protect(PageRange pages) override;
   void unprotect(PageRange pages) override;
   void wake(PageRange pages) override;
@@ -48,13 +52,15 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   void stop(Error reason) override;
 
   // Loads the page, or stores `replacement` to it. Returns what the page held before.
-  Task<ContentId> access(PageNo page, std::optional<ContentId> replacement);
+  Task<ContentId> access(PageNo page, std::optional<ContentId> replacement, int32_t thread = 0);
   Task<> free(PageRange pages);
   // A lower limit binds from the moment that the guest first comes within it.
   void set_resident_limit(uint32_t pages);
   void set_unmaps(bool unmaps) { unmaps_ = unmaps; }
   const std::optional<Error>& stopped() const { return stopped_; }
-  uint32_t held_pages() const { return resident_; }
+  // So many present pages count against no limit, as while its hypervisor copies it.
+  void allow_streamed(uint32_t pages) { allowed_ = pages; }
+  uint32_t held_pages() const { return resident_ - std::min(resident_, allowed_); }
 
   // Called whenever it holds the most that it will for a while: after an install, and before a
   // discard.
@@ -86,6 +92,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   Loop& daemon_;
   std::vector<Frame> frames_;
   uint32_t resident_ = 0;
+  uint32_t allowed_ = 0;
   uint32_t resident_limit_;
   uint32_t binding_limit_ = resident_limit_;
   std::optional<uint32_t> noted_limit_;

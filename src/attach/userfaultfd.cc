@@ -23,7 +23,8 @@ constexpr uint64_t kEventFeatures = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT
                                     UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_EVENT_UNMAP;
 
 Result<Fd> open_userfaultfd(bool kernel_faults) {
-  const int flags = O_CLOEXEC | O_NONBLOCK | (kernel_faults ? 0 : UFFD_USER_MODE_ONLY);
+  const uint64_t flags = Userfaultfd::kOwnCallMark | O_CLOEXEC | O_NONBLOCK |
+                         (kernel_faults ? 0 : UFFD_USER_MODE_ONLY);
   Fd fd(static_cast<int>(::syscall(SYS_userfaultfd, flags)));
   if (const char* device = std::getenv(preload::kUserfaultfdDevice); !fd && device != nullptr) {
     fd =
@@ -89,10 +90,11 @@ std::optional<PageNo> Userfaultfd::faulted_page(const uffd_msg& event) const {
   return static_cast<PageNo>(page);
 }
 
-Result<> Userfaultfd::copy(PageNo first, ByteView contents) const {
+Result<> Userfaultfd::copy(PageNo first, ByteView contents, bool is_protected) const {
   uffdio_copy request{.dst = range_of({first, 1}).start,
                       .src = reinterpret_cast<uint64_t>(contents.data()),
-                      .len = contents.size()};
+                      .len = contents.size(),
+                      .mode = is_protected ? UFFDIO_COPY_MODE_WP : 0};
   // EAGAIN means that only a part was copied, or that the guest was changing its mappings.
   while (::ioctl(fd(), UFFDIO_COPY, &request) != 0) {
     // One call cannot cross from one mapping into the next, and any madvise() may split a mapping.
@@ -100,8 +102,8 @@ Result<> Userfaultfd::copy(PageNo first, ByteView contents) const {
       const ByteView rest = contents.substr(contents.size() - request.len);
       const auto next = static_cast<PageNo>((request.dst - region_.address) / kPageSize);
       const auto half = static_cast<uint32_t>(rest.size() / kPageSize / 2);
-      const Result<> copied = copy(next, rest.substr(0, half * kPageSize));
-      return copied ? copy(next + half, rest.substr(half * kPageSize)) : copied;
+      const Result<> copied = copy(next, rest.substr(0, half * kPageSize), is_protected);
+      return copied ? copy(next + half, rest.substr(half * kPageSize), is_protected) : copied;
     }
     if (errno == ESRCH || errno == ENOENT) return {};  // The guest or its mapping has gone.
     if (errno == EEXIST) {
@@ -113,7 +115,10 @@ Result<> Userfaultfd::copy(PageNo first, ByteView contents) const {
     if (errno == ENOMEM) return fail(Code::no_space, "the kernel has no memory for a page");
     if (errno != EAGAIN) return fail_errno("cannot install a page in the guest");
     const uint64_t done = std::max<int64_t>(request.copy, 0);
-    request = {.dst = request.dst + done, .src = request.src + done, .len = request.len - done};
+    request = {.dst = request.dst + done,
+               .src = request.src + done,
+               .len = request.len - done,
+               .mode = request.mode};
   }
   return {};
 }

@@ -20,6 +20,10 @@ class Userfaultfd {
     uint32_t pages = 0;
   };
 
+  // Among the flags with which it makes one. The kernel ignores these bits, and a seccomp filter
+  // tells it by them from QEMU.
+  static constexpr uint64_t kOwnCallMark = uint64_t{0x74737770} << 32;
+
   // Registers this process's shared mapping for missing-page faults and write-protect faults.
   static Result<Userfaultfd> create(Region region, bool kernel_faults);
   // Takes a descriptor from another process, if it is a userfaultfd.
@@ -36,7 +40,7 @@ class Userfaultfd {
   std::optional<PageNo> faulted_page(const uffd_msg& event) const;
 
   // As in GuestMemory.
-  Result<> copy(PageNo first, ByteView contents) const;
+  Result<> copy(PageNo first, ByteView contents, bool is_protected = false) const;
   bool set_protected(PageRange pages, bool on) const;
   void wake(PageRange pages) const;
 

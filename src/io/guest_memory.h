@@ -25,6 +25,8 @@ struct Fault {
 
   PageNo page = 0;
   Kind kind = Kind::read_hole;
+  bool is_bulk = false;  // The pager sets this; see GuestMemory::is_bulk().
+  int32_t thread = 0;
 };
 
 // Which guest a VM's stored pages belong to, and how far they have come. See SwapCache.
@@ -53,6 +55,10 @@ class GuestMemory {
   // For the loop. It returns once the last observer's call has ended. Null stops the reports.
   virtual void observe(Observer* observer) = 0;
 
+  // Whether the hypervisor seems to have taken the fault while it copies the memory, as for a
+  // migration. The observer asks once for each fault, in order.
+  virtual bool is_bulk(const Fault& fault) = 0;
+
   // For the loop. The guest asks for one range at a time to be freed, and waits until it is told
   // that those pages read as zeros. It asks each new pager again until then.
   virtual Task<PageRange> next_free() = 0;
@@ -66,8 +72,10 @@ class GuestMemory {
   virtual void announce(PageRange /*pages*/) {}
   // Fills holes with whole pages, writable, and wakes them. After a failure the guest cannot go on.
   virtual Result<> install(PageNo first, ByteView contents) = 0;
-  [[nodiscard]] virtual bool protect(PageRange pages) = 0;  // False if the kernel could not.
-  virtual void unprotect(PageRange pages) = 0;              // Wakes them.
+  virtual Result<> install_protected(PageNo first,
+                                     ByteView contents) = 0;  // No store gets in first.
+  [[nodiscard]] virtual bool protect(PageRange pages) = 0;    // False if the kernel could not.
+  virtual void unprotect(PageRange pages) = 0;                // Wakes them.
   virtual void wake(PageRange pages) = 0;
   // A hole reads as zeros, and stays. It stops short at a page with a hardware memory error.
   virtual Bytes read(PageRange pages) const = 0;

@@ -119,6 +119,12 @@ void Frames::arrive(PageNo page, Need need, const Origin& origin, Duration took)
   make_resident(page, need);
 }
 
+void Frames::keep_streamed(PageNo page) {
+  --vacant_;
+  states_[page] = PageState::fetching;
+  arrive(page, Need::prefetch, {}, {});
+}
+
 void Frames::make_resident(PageNo page, Need need) {
   state(page) == PageState::outgoing ? resident_->restore(page) : resident_->insert(page, need);
   states_[page].store(PageState::resident, std::memory_order_release);

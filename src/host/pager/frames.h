@@ -4,6 +4,7 @@
 //   absent -> arriving (a thread is loading it) ------------> resident
 //          -> fetching (the loop is loading it, or waits) -> resident
 //   resident -> outgoing (protected, being saved) -> leaving (being discarded) -> absent
+//   absent -> streamed (see streamer.h) -> absent or resident
 //
 // An arriving page that cannot be read directly turns fetching. An outgoing page turns resident
 // again if the guest stores to it or it cannot be saved. A free makes a page leave at once. A
@@ -13,10 +14,10 @@
 // change is the loop's. So a page stays arriving, although it may be installed and in use, until
 // the loop has heard of that.
 //
-// Invariants: a page holds a frame unless it is absent or fetching. A resident or outgoing page has
-// its saved bit clear. A page's version is noted before that bit is set, and both before the page
-// is discarded. The swap cache counts a page as resident exactly while it is resident here and has
-// an origin. The pages of a range that is being collapsed stay resident.
+// Invariants: a page holds a frame unless it is absent, fetching or streamed. A resident or
+// outgoing page has its saved bit clear. A page's version is noted before that bit is set, and both
+// before the page is discarded. The swap cache counts a page as resident exactly while it is
+// resident here and has an origin. The pages of a range that is being collapsed stay resident.
 #pragma once
 
 #include <atomic>
@@ -37,7 +38,15 @@ namespace tierswap {
 // Joins consecutive pages into ranges, since a system call costs far more than a page within it.
 std::vector<PageRange> runs_of(std::span<const PageNo> sorted);
 
-enum class PageState : uint8_t { absent, arriving, fetching, resident, outgoing, leaving };
+enum class PageState : uint8_t {
+  absent,
+  arriving,
+  fetching,
+  resident,
+  outgoing,
+  leaving,
+  streamed
+};
 
 class Frames {
  public:
@@ -81,6 +90,10 @@ class Frames {
   void return_frame() { ++vacant_; }
   // For an arriving page, or a fetching one that has got its frame.
   void arrive(PageNo page, Need need, const Origin& origin, Duration took);
+
+  bool try_begin_streaming(PageNo page) { return try_leave_absent(page, PageState::streamed); }
+  void end_streaming(PageNo page) { states_[page] = PageState::absent; }
+  void keep_streamed(PageNo page);  // It takes a frame even if none is vacant.
 
   // Up to `count` resident pages, in page order, now outgoing and claimed.
   std::vector<PageNo> choose_victims(uint32_t count);

@@ -151,6 +151,15 @@ Result<> LinuxGuestMemory::keep_versions_in(const std::string& path) {
   return map_versions(file);
 }
 
+bool LinuxGuestMemory::try_release() {
+  for (PageNo first = 0; first < pages(); first += 64) {
+    if (word(&Flags::saved, first) != 0) return false;
+  }
+  unprotect({0, pages()});
+  attach::send_notice(link_.socket, attach::Notice{attach::Notice::Kind::released});
+  return true;
+}
+
 void LinuxGuestMemory::set_limits(ResidentLimits limits) {
   limits_ = limits;
   state().entitlement = limits.entitlement;
@@ -261,7 +270,7 @@ std::optional<std::vector<PageRange>> LinuxGuestMemory::present_by_flags() const
 
 bool LinuxGuestMemory::is_present(PageNo page) const { return has_page(memory_, page); }
 
-Result<> LinuxGuestMemory::install(PageNo first, ByteView contents) {
+Result<> LinuxGuestMemory::fill(PageNo first, ByteView contents, bool is_protected) {
   const PageRange pages{first, static_cast<uint32_t>(contents.size() / kPageSize)};
   set_may_be_present(pages, true);
   // A punch that is under way may rely on the last hole of a range.
@@ -269,7 +278,7 @@ Result<> LinuxGuestMemory::install(PageNo first, ByteView contents) {
     if (may_be_whole(range_around(part.first))) const std::scoped_lock wait(punching_);
   });
   announce(pages);
-  return faults_.copy(first, contents);
+  return faults_.copy(first, contents, is_protected);
 }
 
 void LinuxGuestMemory::announce(PageRange pages) {

@@ -15,6 +15,7 @@
 #include "attach/userfaultfd.h"
 #include "base/zeroed_array.h"
 #include "format/common.pb.h"
+#include "host/pager/bulk_faults.h"
 #include "host/pager/fault_thread.h"
 #include "host/pager/linux_huge_pages.h"
 #include "host/pager/pager.h"
@@ -43,12 +44,18 @@ class LinuxGuestMemory final : public GuestMemory {
 
   uint32_t pages() const override { return faults_.pages(); }
   void observe(Observer* observer) override;
+  bool is_bulk(const Fault& fault) override { return bulk_faults_.includes(fault); }
   Task<PageRange> next_free() override;
   void finish_free() override;
   std::vector<PageRange> present() const override;
   bool is_present(PageNo page) const override;
   void announce(PageRange pages) override;
-  Result<> install(PageNo first, ByteView contents) override;
+  Result<> install(PageNo first, ByteView contents) override {
+    return fill(first, contents, false);
+  }
+  Result<> install_protected(PageNo first, ByteView contents) override {
+    return fill(first, contents, true);
+  }
   bool protect(PageRange pages) override;
   void unprotect(PageRange pages) override;
   void wake(PageRange pages) override { faults_.wake(pages); }
@@ -73,6 +80,10 @@ class LinuxGuestMemory final : public GuestMemory {
   void unmap(PageRange pages) override;
   void stamp(FaultStep step) override;
   void stop(Error reason) override;
+
+  // Call it last, once the pager has been destroyed. It tells the guest to carry on without a
+  // daemon, unless a page is swapped out after all.
+  bool try_release();
 
   // The entitlement in the guest's hello, unless they have been changed. A change outlives the
   // daemon.
@@ -110,6 +121,7 @@ class LinuxGuestMemory final : public GuestMemory {
     return std::atomic_ref(versions_.as<Version>()[page]);
   }
   Result<> map_versions(const Fd& file);
+  Result<> fill(PageNo first, ByteView contents, bool is_protected);
   void set_may_be_present(PageRange pages, bool value) const;
   bool may_be_whole(PageRange range) const;
   bool while_split(PageNo present, const std::function<void()>& action);
@@ -129,6 +141,7 @@ class LinuxGuestMemory final : public GuestMemory {
   Mapping versions_;  // Only saved pages are looked up, so a memfd stays sparse.
   Fd process_;        // The guest's folder in /proc.
   Fd pagemap_;
+  BulkFaults bulk_faults_{process_};
   LinuxHugePages huge_pages_;
   // Held from finding that a range is in small pages until a hole in it keeps it so.
   std::mutex punching_;

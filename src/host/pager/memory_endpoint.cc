@@ -1,10 +1,14 @@
 #include "host/pager/memory_endpoint.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
+
+#include <fstream>
 
 #include "base/deferred.h"
 #include "base/size.h"
+#include "host/pager/hot_pages.h"
 #include "host/pager/linux_guest_memory.h"
 #include "host/pager/pager.h"
 #include "host/pager/tuning.h"
@@ -19,28 +23,6 @@ bool concerns_guest(const pb::VmLimits& changes) {
          changes.maximum_bytes() != 0 || changes.weight() != 0;
 }
 
-Result<ResidentLimits> changed(ResidentLimits limits, const pb::VmLimits& changes, uint32_t pages) {
-  const auto change = [&](uint32_t& limit, uint64_t bytes) {
-    if (bytes != 0) limit = std::clamp<uint64_t>(bytes / kPageSize, 1, pages);
-  };
-  change(limits.entitlement, changes.resident_bytes());
-  change(limits.minimum, changes.minimum_bytes());
-  change(limits.maximum, changes.maximum_bytes());
-  if (changes.weight() != 0) {
-    if (!ResidentLimits::is_weight(changes.weight())) {
-      return fail(Code::invalid, "the weight must be from 0.01 to 100");
-    }
-    limits.weight = static_cast<float>(changes.weight());
-  }
-  if (limits.minimum > limits.entitlement ||
-      (limits.maximum != 0 && limits.maximum < limits.entitlement)) {
-    return fail(Code::invalid,
-                "the guest's entitlement of " + format_size(limits.entitlement * kPageSize) +
-                    " must lie between its minimum and its maximum; change them together");
-  }
-  return limits;
-}
-
 // A recovery may bring a lower quota than a running guest has had, such as one whose change got no
 // answer from etcd. To refuse that guest would end it, so it is entitled to as much as it needs.
 void fit_to_quota(LinuxGuestMemory& memory, const pb::VmSpec& vm) {
@@ -52,11 +34,6 @@ void fit_to_quota(LinuxGuestMemory& memory, const pb::VmSpec& vm) {
   limits.entitlement = std::max<uint64_t>(limits.entitlement, needed);
   if (limits.maximum != 0) limits.maximum = std::max(limits.maximum, limits.entitlement);
   memory.set_limits(limits);
-}
-
-// A libvirt domain keeps this name from one of its VMs to the next.
-std::string guest_name(const pb::VmSpec& vm) {
-  return vm.name().substr(0, vm.name().find(kTransientMark));
 }
 
 // The lock file is empty unless the swap space may hold a guest's pages. So while a guest lives, a
@@ -87,6 +64,7 @@ class Endpoint final : public MemoryEndpoint {
     if (guest_ != nullptr)
       attach::send_notice(guest_->socket, fail(Code::not_found, std::move(reason)));
     ::unlink(attach::lock_path(path_).c_str());
+    ::unlink(hot_pages_path(path_).c_str());
     ::unlink(attach::versions_path(path_).c_str());
   }
 
@@ -111,6 +89,8 @@ class Endpoint final : public MemoryEndpoint {
     guest_->memory.set_limits(result ? *wanted : before);
     if (result) guest_->pager.set_limits(*wanted);
     reserve(minimum_of(guest_->memory));
+    if (result && concerns_guest(changes)) guest_->unpaging.reset();
+    if (result && changes.unpage()) guest_->unpaging.emplace().spawn(unpage(*guest_));
     co_return result;
   }
 
@@ -122,13 +102,47 @@ class Endpoint final : public MemoryEndpoint {
   bool is_resident(PageNo page) const override {
     return guest_ != nullptr && guest_->pager.is_resident(page);
   }
+  Task<Bytes> hot_pages(uint32_t count) override {
+    if (guest_ == nullptr) co_return Bytes();
+    co_return co_await guest_->pager.hot_pages(count);
+  }
 
  private:
   struct Guest {
     const Fd& socket;
     LinuxGuestMemory& memory;
     Pager pager;
+    bool can_be_released = false;  // The library of release 0.1.0 does not know that notice.
+    bool has_hung_up = false;
+    bool has_all_pages = false;
+    std::optional<Scope> unpaging{};
   };
+
+  Task<> unpage(Guest& guest) {
+    co_await guest.pager.bring_all_back();
+    guest.has_all_pages = true;
+    changed_.notify();
+  }
+
+  Task<> await_hang_up(Guest& guest, Watch& watch) {
+    co_await watch.hung_up();
+    guest.has_hung_up = true;
+    changed_.notify();
+  }
+
+  // Returns whether the guest is to be released.
+  Task<bool> page(LinuxGuestMemory::Link link, LinuxGuestMemory& memory, bool can_be_released) {
+    Guest guest{link.socket, memory, {loop_, backend_, memory, memory.limits()}, can_be_released};
+    guest_ = &guest;
+    const Deferred detach([this] { guest_ = nullptr; });
+    std::ifstream hot(hot_pages_path(path_), std::ios::binary);
+    guest.pager.expect_hot(Bytes(std::istreambuf_iterator(hot), {}));
+    ::unlink(hot_pages_path(path_).c_str());
+    Scope watching;
+    watching.spawn(await_hang_up(guest, link.watch));
+    while (!guest.has_hung_up && !guest.has_all_pages) co_await changed_.wait();
+    co_return !guest.has_hung_up;
+  }
 
   ResidentLimits limits() const {
     return guest_ != nullptr ? guest_->memory.limits() : ResidentLimits();
@@ -157,8 +171,12 @@ class Endpoint final : public MemoryEndpoint {
       if (!concerns_guest(changes)) return ResidentLimits();
       return fail(Code::conflict, name() + " has no paged guest; start one with `tierswap run`");
     }
+    if (changes.unpage() && !guest_->can_be_released) {
+      return fail(Code::conflict, "release 0.1.0 started the guest of " + name() +
+                                      "; migrate it to turn paging off");
+    }
     const uint32_t pages = guest_->memory.pages();
-    const Result<ResidentLimits> wanted = changed(limits(), changes, pages);
+    const Result<ResidentLimits> wanted = changed_limits(limits(), changes, pages);
     if (!wanted) return wanted;
     pb::VmSpec spec = backend_.space.spec();
     spec.set_quota_bytes(changes.quota_bytes());
@@ -196,6 +214,7 @@ class Endpoint final : public MemoryEndpoint {
       co_return fail(Code::conflict, name() + " has a guest already");
     if (const Result<> allowed = clients.check_guest(*process); !allowed) co_return allowed;
     if (const Result<> free = mode_.check_not_a_disk(); !free) co_return free;
+    const bool can_be_released = request->descriptors.size() > attach::kVersions;
     const auto memory =
         LinuxGuestMemory::adopt({socket, watch}, std::move(*request), backend_.space.spec());
     if (!memory) co_return fail(memory);
@@ -219,12 +238,9 @@ class Endpoint final : public MemoryEndpoint {
     reserve(minimum_of(**memory));
     const PageRange may_be_huge{0, (*memory)->pages_per_huge_page() ? (*memory)->pages() : 0};
     attach::send_notice(socket, attach::Notice{attach::Notice::Kind::admitted, may_be_huge});
-    {
-      Guest guest{socket, **memory, {loop_, backend_, **memory, (*memory)->limits()}};
-      guest_ = &guest;
-      co_await watch.hung_up();
-    }
-    guest_ = nullptr;
+    const LinuxGuestMemory::Link link{socket, watch};
+    if (co_await page(link, **memory, can_be_released) && (*memory)->try_release())
+      spdlog::info("the guest of {} has all of its pages, and is paged no more", name());
     releasing_.emplace().spawn(release_pages());
     co_return {};
   }
@@ -271,7 +287,8 @@ class Endpoint final : public MemoryEndpoint {
   std::unique_ptr<UnixListener> listener_;
   std::string path_;
   Fd lock_;
-  MemoryBudget::Reservation reservation_{backend_.budget, guest_name(backend_.space.spec())};
+  MemoryBudget::Reservation reservation_{backend_.budget,
+                                         guest_name_of(backend_.space.spec().name())};
   Guest* guest_ = nullptr;
   bool changing_limits_ = false;
   size_t connections_ = 0;
@@ -282,6 +299,29 @@ class Endpoint final : public MemoryEndpoint {
 };
 
 }  // namespace
+
+Result<ResidentLimits> changed_limits(ResidentLimits limits, const pb::VmLimits& changes,
+                                      uint32_t pages) {
+  const auto change = [&](uint32_t& limit, uint64_t bytes) {
+    if (bytes != 0) limit = std::clamp<uint64_t>(bytes / kPageSize, 1, pages);
+  };
+  change(limits.entitlement, changes.resident_bytes());
+  change(limits.minimum, changes.minimum_bytes());
+  change(limits.maximum, changes.maximum_bytes());
+  if (changes.weight() != 0) {
+    if (!ResidentLimits::is_weight(changes.weight())) {
+      return fail(Code::invalid, "the weight must be from 0.01 to 100");
+    }
+    limits.weight = static_cast<float>(changes.weight());
+  }
+  if (limits.minimum > limits.entitlement ||
+      (limits.maximum != 0 && limits.maximum < limits.entitlement)) {
+    return fail(Code::invalid,
+                "the guest's entitlement of " + format_size(limits.entitlement * kPageSize) +
+                    " must lie between its minimum and its maximum; change them together");
+  }
+  return limits;
+}
 
 Result<std::unique_ptr<MemoryEndpoint>> MemoryEndpoint::open(LinuxLoop& loop, MemoryBackend backend,
                                                              VmMode& mode,

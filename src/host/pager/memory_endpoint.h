@@ -10,6 +10,7 @@
 
 #include "attach/protocol.h"
 #include "format/messages.pb.h"
+#include "host/pager/pager.h"
 #include "host/pager/tuning.h"
 #include "host/swap/backend.h"
 #include "host/swap/vm_mode.h"
@@ -17,6 +18,15 @@
 namespace tierswap {
 
 class LinuxLoop;
+
+// A libvirt domain keeps this name from one of its VMs to the next, on any host.
+inline std::string guest_name_of(const std::string& vm) {
+  return vm.substr(0, vm.find(kTransientMark));
+}
+
+// For a guest of so many pages. It fails if the limits would conflict.
+Result<ResidentLimits> changed_limits(ResidentLimits limits, const pb::VmLimits& changes,
+                                      uint32_t pages);
 
 class MemoryEndpoint {
  public:
@@ -39,7 +49,8 @@ class MemoryEndpoint {
 
   // Runs `set_quota`, and then holds the guest to the new limits, unless it could not work within
   // them. `changes` always has a quota. No guest can attach meanwhile. The endpoint must outlive
-  // the task.
+  // the task. With `unpage`, the guest then gets its pages back, and leaves the VM as if it had
+  // ended.
   virtual Task<Result<>> set_limits(pb::VmLimits changes, Task<Result<>> set_quota) = 0;
 
   // Also true of a guest that is about to attach, or to attach again.
@@ -49,6 +60,7 @@ class MemoryEndpoint {
   virtual uint64_t resident_limit_bytes() const = 0;  // Its entitlement.
   virtual pb::GuestMemoryStatus status() const = 0;
   virtual bool is_resident(PageNo page) const = 0;
+  virtual Task<Bytes> hot_pages(uint32_t count) = 0;  // See hot_pages.h.
 };
 
 }  // namespace tierswap

@@ -12,8 +12,10 @@
 #include "host/pager/direct_loader.h"
 #include "host/pager/evictor.h"
 #include "host/pager/fetcher.h"
+#include "host/pager/hot_pages.h"
 #include "host/pager/limit_keeper.h"
 #include "host/pager/page_versions.h"
+#include "host/pager/streamer.h"
 #include "host/pager/tuning.h"
 
 namespace tierswap {
@@ -48,12 +50,40 @@ class Pager::Parts {
         limit_keeper_ ? limit_keeper_->status() : pb::GuestMemoryStatus();
     if (const auto page = fetcher_.unreadable_page()) status.set_unreadable_page(*page);
     collapser_.describe(status);
+    status.set_streamed_bytes(streamer_.streamed_pages() * kPageSize);
     return status;
   }
 
   bool is_resident(PageNo page) const {
     return page < memory_.pages() && frames_.state(page) != PageState::absent &&
            frames_.state(page) != PageState::fetching;
+  }
+
+  Future<Bytes> hot_pages(uint32_t count) {
+    const Promise<Bytes> answer;
+    tasks_.spawn(answer_with_hot_pages(count, answer));
+    return answer.future();
+  }
+  void expect_hot(Bytes bitmap) { streamer_.expect_hot(std::move(bitmap)); }
+
+  Task<> bring_all_back() {
+    for (bool is_done = false; !is_done;) {
+      co_await loop_.sleep(tuning::kUnpagingRetryDelay);
+      is_done = limit_keeper_.has_value();
+      for (PageNo page = 0; limit_keeper_ && page < memory_.pages();) {
+        std::vector<PageNo> saved;
+        const auto end =
+            std::min<uint64_t>(uint64_t{page} + tuning::kAdoptedPagesPerTurn, memory_.pages());
+        for (; page < end && saved.size() < tuning::kMaxQueuedPrepagedPages / 2; ++page) {
+          if (memory_.is_saved(page)) saved.push_back(page);
+        }
+        is_done &= saved.empty();
+        direct_.queue_prefetches(saved);
+        co_await loop_.yield();
+        while (direct_.queued_prefetches() > tuning::kMaxQueuedPrepagedPages / 2)
+          co_await loop_.sleep(tuning::kUnpagingPollInterval);
+      }
+    }
   }
 
  private:
@@ -72,7 +102,7 @@ class Pager::Parts {
     absent_.reset();
     limit_keeper_->set_limits(limits_);
     on_frames_changed();
-    memory_.observe(&direct_);
+    memory_.observe(&streamer_);
     // The guest repeats the faults that the last pager left unserved.
     memory_.wake({0, memory_.pages()});
     for (;;) {
@@ -83,7 +113,16 @@ class Pager::Parts {
         if (slice.end() < pages.end()) co_await loop_.yield();
       }
       memory_.finish_free();
+      loop_.expect_requests();  // A balloon frees one page at a time.
     }
+  }
+
+  Task<> answer_with_hot_pages(uint32_t count, Promise<Bytes> answer) {
+    Bytes bitmap;
+    const Deferred in_any_case([&] {
+      loop_.at(loop_.now(), [answer, bitmap = std::move(bitmap)] { answer.set(bitmap); });
+    });
+    if (limit_keeper_) bitmap = co_await find_hot_pages(loop_, frames_, count);
   }
 
   // The pages of an earlier guest, or of an old disk, are freed before this guest stores or reads
@@ -128,7 +167,9 @@ class Pager::Parts {
       inbox_.deliver();
       std::vector<PageNo> held;
       std::erase_if(remaining, [&](PageNo page) {
-        if (frames_.is_collapsing(page)) return false;
+        const bool is_streamed = frames_.state(page) == PageState::streamed;
+        if (is_streamed) streamer_.dismiss(page);
+        if (is_streamed || frames_.is_collapsing(page)) return false;
         memory_.set_saved(page, false);
         frames_.refaults().on_free(page);
         const PageState state = frames_.state(page);
@@ -177,6 +218,7 @@ class Pager::Parts {
 
   void on_report(const Fault& fault) {
     has_faulted_ = true;
+    if (streamer_.try_serve(fault)) return;
     const PageNo page = fault.page;
     if (frames_.state(page) == PageState::leaving) {
       rare_path<"pager: fault on a leaving page">();
@@ -207,6 +249,15 @@ class Pager::Parts {
     check_headroom();
   }
 
+  void on_streamed_pages_kept(std::span<const PageNo> pages) {
+    const Time now = loop_.now();
+    for (const PageNo page : pages) {
+      on_frame_taken(page, now);
+      collector_.check_page(page);
+    }
+    check_headroom();
+  }
+
   // Prepaging takes only frames that are to spare, so it calls for no more headroom.
   void on_frame_taken(PageNo page, Time when) {
     if (!frames_.refaults().was_prepaged(page)) evictor_.on_frame_taken(when);
@@ -217,6 +268,7 @@ class Pager::Parts {
     stirred_.notify();
     limit_keeper_->repay();
     fetcher_.on_frames_vacated();
+    streamer_.on_frames_vacated();
     limit_keeper_->prepage();
     check_headroom();
     direct_.resume_prefetching();
@@ -225,6 +277,7 @@ class Pager::Parts {
   void check_headroom() {
     direct_.set_overloaded(backend_.backpressure.is_overloaded());
     evictor_.set_frames_awaited(direct_.queued_prefetches() + fetcher_.frames_wanted() +
+                                streamer_.frames_wanted() +
                                 (limit_keeper_ ? limit_keeper_->owed() : 0));
     direct_.set_low_watermark(evictor_.low_watermark());
     tracker_.check();
@@ -247,6 +300,9 @@ class Pager::Parts {
   Inbox inbox_{loop_, workers_, [this](auto reports) { on_reports(reports); }};
   DirectLoader direct_{loop_, workers_, memory_, backend_, frames_, inbox_, prefetch_price_};
   Fetcher fetcher_{loop_, memory_, backend_, frames_, [this](PageNo page) { on_fetched(page); }};
+  Streamer streamer_{
+      loop_,   workers_, memory_, backend_,
+      frames_, inbox_,   direct_, [this](auto pages) { on_streamed_pages_kept(pages); }};
   AccessTracker tracker_{loop_, workers_, memory_, frames_, prefetch_price_};
   Collapser collapser_{loop_, workers_, memory_, frames_, backend_.backpressure};
   StaleCopyCollector collector_{loop_, memory_, backend_.space, backend_.backpressure, frames_};
@@ -297,6 +353,12 @@ void Pager::set_limits(ResidentLimits limits) { parts_->set_limits(limits); }
 uint32_t Pager::held_pages() const { return parts_->held_pages(); }
 
 pb::GuestMemoryStatus Pager::status() const { return parts_->status(); }
+
+Future<Bytes> Pager::hot_pages(uint32_t count) { return parts_->hot_pages(count); }
+
+void Pager::expect_hot(Bytes bitmap) { parts_->expect_hot(std::move(bitmap)); }
+
+Task<> Pager::bring_all_back() { return parts_->bring_all_back(); }
 
 bool Pager::is_resident(PageNo page) const { return parts_->is_resident(page); }
 

@@ -45,6 +45,13 @@ class Pager {
 
   uint32_t held_pages() const;
   pb::GuestMemoryStatus status() const;
+  // See hot_pages.h. The answer is empty if the pager is destroyed first.
+  Future<Bytes> hot_pages(uint32_t count);
+  void expect_hot(Bytes bitmap);
+
+  // For a guest whose minimum is all of its memory. It returns once no page is swapped out.
+  Task<> bring_all_back();
+
   // Whether the page takes up host memory now.
   bool is_resident(PageNo page) const;
 

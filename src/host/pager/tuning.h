@@ -188,6 +188,36 @@ constexpr uint32_t kEntitlementPerMinimum = 8;
 // this many of its memory, besides the least that any guest needs.
 constexpr uint32_t kPagesPerLenderQuotaSlack = 256;
 
+// Streaming.
+
+// A hypervisor waits for the loop once in each batch. The largest is a share of the guest's pages,
+// within these bounds.
+constexpr uint32_t kMinStreamBatchPages = 16;
+constexpr uint32_t kMaxStreamBatchPages = 1024;
+constexpr uint32_t kGuestPagesPerStreamBatchPage = 256;
+// One is being loaded, one read, and QEMU may not have sent the last pages of the one before.
+constexpr uint32_t kLiveStreamBatches = 3;
+// Bounds the loop's search for a batch's absent pages.
+constexpr uint32_t kMaxStreamBatchSpan = 32768;
+// So many stored pages, or pages in all, keep a worker from other guests for about a millisecond.
+constexpr uint32_t kMaxStreamPieceReads = 64;
+constexpr size_t kMaxStreamPiecePages = 256;
+// Streamed pages are discarded this long after the hypervisor's last fault.
+constexpr Duration kStreamIdleTime = 250ms;
+
+// Migration and unpaging.
+
+// So many faults of QEMU's main thread in a row, each above the last, are taken for a bulk copy.
+constexpr uint32_t kAscendingFaultsToStream = 4;
+// Looking up a thread's name takes from 10 us to, in another PID namespace, a few hundred.
+constexpr Duration kThreadNameLifetime = 30s;
+// So many pages tell which heat makes a page one of the hottest, to within about a hundredth.
+constexpr uint32_t kHeatSamplePages = 8192;
+// How often a guest that is being unpaged gets more of its pages queued, and the pause before
+// another pass, for those that could not be read.
+constexpr Duration kUnpagingPollInterval = 1ms;
+constexpr Duration kUnpagingRetryDelay = 100ms;
+
 // Stale copies.
 
 // Pages are scanned in aligned chunks. Larger ones mean a smaller set, and more pages scanned.

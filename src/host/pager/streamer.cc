@@ -1,0 +1,344 @@
+#include "host/pager/streamer.h"
+
+#include <ranges>
+
+#include "host/pager/hot_pages.h"
+#include "host/pager/page_versions.h"
+#include "host/pager/tuning.h"
+#include "io/gather.h"
+
+namespace tierswap {
+namespace {
+
+uint32_t max_batch_for(uint32_t guest_pages) {
+  return std::clamp(guest_pages / tuning::kGuestPagesPerStreamBatchPage,
+                    tuning::kMinStreamBatchPages, tuning::kMaxStreamBatchPages);
+}
+
+ByteView zeros(uint32_t pages) {
+  // It is never written, so the kernel backs all of it with one page.
+  static std::array<char, tuning::kMaxStreamPiecePages * kPageSize> all;
+  return {all.data(), pages * kPageSize};
+}
+
+}  // namespace
+
+Streamer::Streamer(Loop& loop, WorkerScope& workers, GuestMemory& memory,
+                   const MemoryBackend& backend, Frames& frames, Inbox& inbox, Observer& others,
+                   std::function<void(std::span<const PageNo>)> on_resident)
+    : loop_(loop),
+      workers_(workers),
+      memory_(memory),
+      reader_(backend.direct),
+      cache_(backend.cache),
+      frames_(frames),
+      inbox_(inbox),
+      others_(others),
+      on_resident_(std::move(on_resident)),
+      changed_(loop),
+      retired_(loop) {}
+
+// One more batch may be on its way out.
+uint32_t Streamer::max_pages(uint32_t guest_pages) {
+  return (tuning::kLiveStreamBatches + 1) * max_batch_for(guest_pages);
+}
+
+void Streamer::on_faults(std::span<const Fault> faults, Callback prepare) {
+  size_t first_other = 0;
+  const auto pass_on_up_to = [&](size_t end) {
+    if (first_other < end)
+      others_.on_faults(faults.subspan(first_other, end - first_other),
+                        std::exchange(prepare, [] {}));
+    first_other = end + 1;
+  };
+  for (size_t i = 0; i < faults.size(); ++i) {
+    if (!memory_.is_bulk(faults[i])) continue;
+    Fault bulk = faults[i];
+    bulk.is_bulk = true;
+    inbox_.is_full() ? memory_.wake({bulk.page, 1})
+                     : inbox_.post(std::array<Inbox::Report, 1>{bulk}, true);
+    pass_on_up_to(i);
+  }
+  pass_on_up_to(faults.size());
+}
+
+// A piece wakes its pages at the end of its installing and of its leaving.
+bool Streamer::try_serve(const Fault& fault) {
+  if (frames_.state(fault.page) != PageState::streamed)
+    return fault.is_bulk && try_serve_bulk(fault);
+  Piece& piece = piece_with(fault.page);
+  if (piece.phase != Piece::Phase::shown) return true;
+  fault.kind == Fault::Kind::write_protected ? on_store(piece, fault)
+                                             : memory_.wake({fault.page, 1});
+  return true;
+}
+
+Streamer::Piece& Streamer::piece_with(PageNo streamed) {
+  const auto found = std::ranges::find_if(pieces_, [&](const Piece& piece) {
+    return piece.phase != Piece::Phase::reading &&
+           std::ranges::binary_search(piece.pages, streamed);
+  });
+  ensure(found != pieces_.end(), "a streamed page is in a piece");
+  return *found;
+}
+
+bool Streamer::try_serve_bulk(const Fault& fault) {
+  const PageNo page = fault.page;
+  if (frames_.state(page) != PageState::absent) return false;
+  if (fault.kind != Fault::Kind::read_hole) {
+    if (memory_.is_saved(page)) return false;
+    is_writing_ = true;
+  } else if (memory_.is_saved(page)) {
+    is_writing_ = false;
+  }
+  // Far above its limit, a guest may still be sent away, but may not go on growing that way.
+  const uint32_t most = max_pages(frames_.pages());
+  if ((is_writing_ || kept_lately_ > most) && -frames_.vacant() > most) return false;
+  last_fault_ = loop_.now();
+  for (const Piece& piece : pieces_ | std::views::reverse) {
+    if (piece.must_leave() || !piece.span.contains(page)) continue;
+    const bool may_bring_it = piece.phase == Piece::Phase::reading;
+    reach(*std::shared_ptr(piece.batch));
+    return may_bring_it;
+  }
+  reach(*begin_batch(page, tuning::kMinStreamBatchPages));
+  return true;
+}
+
+void Streamer::on_store(Piece& piece, const Fault& fault) {
+  if (fault.is_bulk && !piece.has_saved_pages) {
+    is_writing_ = true;
+    piece.open = piece.pages;
+    for (const PageRange run : runs_of(piece.open)) memory_.unprotect(run);
+    return;
+  }
+  const auto place = std::ranges::lower_bound(piece.open, fault.page);
+  if (place == piece.open.end() || *place != fault.page) piece.open.insert(place, fault.page);
+  memory_.set_saved(fault.page, false);
+  memory_.unprotect({fault.page, 1});
+}
+
+void Streamer::dismiss(PageNo streamed) {
+  if (!std::exchange(piece_with(streamed).is_dismissed, true)) retired_.notify();
+}
+
+void Streamer::on_frames_vacated() {
+  if (is_writing_ && frames_.vacant() >= 0) changed_.notify();
+}
+
+uint32_t Streamer::frames_wanted() const {
+  uint32_t pages = 0;
+  for (const Piece& piece : pieces_) pages += piece.open.size();
+  return pages;
+}
+
+std::shared_ptr<Streamer::Batch> Streamer::begin_batch(PageNo first, uint32_t size) {
+  const auto batch = std::make_shared<Batch>(Batch{.size = size, .end = first});
+  const auto limit =
+      std::min<uint64_t>(frames_.pages(), uint64_t{first} + tuning::kMaxStreamBatchSpan);
+  std::list<Piece> pieces;
+  for (uint32_t reads = 0; batch->end < limit && batch->pages < size; ++batch->end) {
+    const PageNo page = batch->end;
+    if (frames_.state(page) != PageState::absent) continue;
+    const bool is_saved = memory_.is_saved(page);
+    if (is_saved && is_writing_) continue;
+    if (batch->pages < 2 || reads == tuning::kMaxStreamPieceReads ||
+        pieces.back().pages.size() == tuning::kMaxStreamPiecePages) {
+      pieces.push_back({.batch = batch, .span = {page, 0}, .is_held_back = pieces.empty()});
+      reads = 0;
+    }
+    pieces.back().pages.push_back(page);
+    pieces.back().span.count = page + 1 - pieces.back().span.first;
+    reads += is_saved;
+    ++batch->pages;
+  }
+  if (pieces.empty()) return batch;
+
+  batches_.push_back(batch);
+  if (batches_.size() == 1) tasks_.spawn(expire_loop());
+  uint32_t live = 0;
+  for (const auto& each : batches_) live += each->size;
+  for (; live > tuning::kLiveStreamBatches * max_batch_for(frames_.pages()); retire_oldest())
+    live -= batches_.front()->size;
+  while (!pieces.empty()) {
+    pieces_.splice(pieces_.end(), pieces, pieces.begin());
+    tasks_.spawn(stream(std::prev(pieces_.end())));
+  }
+  return batch;
+}
+
+void Streamer::reach(Batch& batch) {
+  if (std::exchange(batch.is_reached, true)) return;
+  changed_.notify();
+  begin_batch(batch.end, std::min(2 * batch.size, max_batch_for(frames_.pages())));
+}
+
+void Streamer::retire_oldest() {
+  batches_.front()->is_retired = true;
+  batches_.pop_front();
+  changed_.notify();
+  retired_.notify();
+}
+
+Task<> Streamer::expire_loop() {
+  const auto is_awaited = [](const Piece& piece) {
+    return piece.batch->is_reached && piece.phase < Piece::Phase::shown;
+  };
+  for (Time seen = Time::min();
+       std::exchange(seen, last_fault_) != last_fault_ || std::ranges::any_of(pieces_, is_awaited);)
+    co_await loop_.sleep(tuning::kStreamIdleTime);
+  while (!batches_.empty()) retire_oldest();
+  is_writing_ = false;
+  if (frames_.vacant() >= 0) kept_lately_ = 0;
+}
+
+Task<> Streamer::stream(std::list<Piece>::iterator piece) {
+  std::vector<PageCopy> copies = co_await read(*piece);
+  while (!piece->must_leave() && must_wait(*piece)) co_await changed_.wait();
+  take(*piece, copies);
+  Result<> installed;
+  const auto fill = [&] { installed = install(*piece, std::exchange(copies, {})); };
+  if (piece->pages.size() <= 1) {
+    fill();
+  } else {
+    co_await workers_.offload(fill);
+  }
+  // The guest ends or attaches again, so the piece stays as it is.
+  if (!installed) co_return memory_.stop(installed.error());
+  piece->phase = Piece::Phase::shown;
+  memory_.wake(piece->span);
+
+  while (!piece->must_leave()) co_await retired_.wait();
+  if (!piece->pages.empty()) co_await leave(*piece);
+  pieces_.erase(piece);
+}
+
+// The pages are still absent, so that the guest never waits for these reads. So they may also
+// change.
+Task<std::vector<PageCopy>> Streamer::read(const Piece& piece) {
+  std::vector<PageCopy> copies;
+  for (const PageNo page : piece.pages) {
+    if (memory_.is_saved(page)) copies.push_back({.page = page});
+  }
+  if (copies.empty()) co_return copies;
+  co_await workers_.offload([&] {
+    for (PageCopy& copy : copies) copy = reader_.locate(copy.page);
+    reader_.read_here(copies, [] {});
+  });
+  if (std::ranges::count(copies, Tier::pool, &PageCopy::tier) > 0)
+    co_await read_from_pool(piece, copies);
+  co_return copies;
+}
+
+// One piece at a time, or other guests' faults would queue behind thousands of reads.
+Task<> Streamer::read_from_pool(const Piece& piece, std::span<PageCopy> copies) {
+  while (is_reading_pool_) co_await changed_.wait();
+  if (piece.must_leave()) co_return;
+  is_reading_pool_ = true;
+  auto in_pool =
+      copies | std::views::filter([](const PageCopy& copy) { return copy.tier == Tier::pool; });
+  std::vector<Task<std::optional<PackedPage>>> reads;
+  for (const PageCopy& copy : in_pool)
+    reads.push_back(cache_.check_pool_copy(copy.page, copy.version));
+  std::vector<std::optional<PackedPage>> contents = co_await gather(std::move(reads));
+  for (auto next = contents.begin(); PageCopy & copy : in_pool) copy.contents = std::move(*next++);
+  is_reading_pool_ = false;
+  changed_.notify();
+}
+
+bool Streamer::must_wait(const Piece& piece) const {
+  return (piece.is_held_back && !piece.batch->is_reached) ||
+         (is_writing_ && frames_.vacant() < 0) ||
+         installed_ + piece.pages.size() > max_pages(frames_.pages());
+}
+
+// It leaves the pages, and the copies, that are still absent and as they were read.
+void Streamer::take(Piece& piece, std::vector<PageCopy>& copies) {
+  std::erase_if(copies, [&](const PageCopy& copy) {
+    return !copy.contents || frames_.state(copy.page) != PageState::absent ||
+           !memory_.is_saved(copy.page) || !is_expected(memory_, copy.page, copy.version);
+  });
+  std::erase_if(piece.pages, [&](PageNo page) {
+    const bool is_known =
+        !memory_.is_saved(page) || std::ranges::binary_search(copies, page, {}, &PageCopy::page);
+    return piece.must_leave() || !is_known || !frames_.try_begin_streaming(page);
+  });
+  piece.phase = Piece::Phase::installing;
+  piece.has_saved_pages = !copies.empty();
+  if (is_writing_ && !piece.has_saved_pages) piece.open = piece.pages;
+  installed_ += piece.pages.size();
+  streamed_pages_ += piece.pages.size();
+}
+
+Result<> Streamer::install(const Piece& piece, std::span<const PageCopy> copies) const {
+  Bytes buffer;
+  for (const PageRange run : runs_of(piece.pages)) {
+    const std::span stored(std::ranges::lower_bound(copies, run.first, {}, &PageCopy::page),
+                           std::ranges::lower_bound(copies, run.end(), {}, &PageCopy::page));
+    if (!stored.empty()) buffer.assign(run.count * kPageSize, 0);
+    for (const PageCopy& copy : stored) {
+      const std::span<char, kPageSize> page(&buffer[(copy.page - run.first) * kPageSize],
+                                            kPageSize);
+      ensure(copy.contents && unpack(copy.contents->bytes, page), "a packed page unpacks");
+    }
+    const ByteView contents = stored.empty() ? zeros(run.count) : buffer;
+    const Result<> installed = piece.open.empty() ? memory_.install_protected(run.first, contents)
+                                                  : memory_.install(run.first, contents);
+    if (!installed) return installed;
+  }
+  return {};
+}
+
+Task<> Streamer::leave(Piece& piece) {
+  piece.phase = Piece::Phase::leaving;
+  // The evictor would take a cold page that is still mapped for one that the guest is using.
+  if (!hot_.empty() &&
+      !std::ranges::all_of(piece.open, [this](PageNo page) { return is_hot(hot_, page); }))
+    memory_.unmap(piece.span);
+  std::vector<PageNo> staying;
+  co_await workers_.offload([&] {
+    staying = find_written(piece.open);
+    std::vector<PageNo> going;
+    std::ranges::set_difference(piece.pages, staying, std::back_inserter(going));
+    for (const PageRange run : runs_of(going))
+      std::ranges::copy(memory_.discard(run), std::back_inserter(staying));
+    std::ranges::sort(staying);
+    for (const PageRange run : runs_of(staying)) memory_.unprotect(run);
+  });
+  installed_ -= piece.pages.size();
+  // Zeros come in long stretches, which are cheaper to protect than to compare.
+  if (piece.open.size() == tuning::kMaxStreamPiecePages && staying.empty()) is_writing_ = false;
+  piece.open.clear();
+  for (const PageNo page : std::exchange(piece.pages, {})) {
+    if (!std::ranges::binary_search(staying, page)) frames_.end_streaming(page);
+  }
+  if (!staying.empty()) make_resident(staying);
+  memory_.wake(piece.span);
+  changed_.notify();
+}
+
+// On a worker. The others are zeros, and protected.
+std::vector<PageNo> Streamer::find_written(std::span<const PageNo> open) const {
+  std::vector<PageNo> written;
+  for (const PageRange run : runs_of(open)) {
+    const Bytes bytes = memory_.protect(run) ? memory_.read(run) : Bytes();
+    for (uint32_t i = 0; i < run.count; ++i) {
+      const size_t at = i * kPageSize;
+      if (at >= bytes.size() || ByteView(bytes).substr(at, kPageSize) != zeros(1))
+        written.push_back(run.first + i);
+    }
+  }
+  return written;
+}
+
+void Streamer::make_resident(std::span<const PageNo> pages) {
+  for (const PageNo page : pages) {
+    frames_.keep_streamed(page);
+    if (!is_hot(hot_, page)) frames_.resident_set().mark_cold(page);
+  }
+  streamed_pages_ -= pages.size();
+  kept_lately_ += pages.size();
+  on_resident_(pages);
+}
+
+}  // namespace tierswap

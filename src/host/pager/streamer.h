@@ -1,0 +1,112 @@
+// Lets a hypervisor go through its guest's memory in order, as a migration, a save, a restore or a
+// dump does, without making the absent pages resident. It belongs to one pager, on that pager's
+// loop; reading, installing and discarding run on workers.
+//
+// Absent pages are installed just ahead of the hypervisor and discarded behind it, in batches that
+// grow as in the kernel's readahead. The first page of a batch is held back, so that its fault
+// tells when to start the next. A streamed page takes no frame, and its heat and stored copy stay
+// as they were.
+//
+// The guest sees those pages too. So a page is protected from the instant that it is installed,
+// until a store *opens* it, which clears its saved bit. An open page is discarded only if it is all
+// zeros once it has been protected again. Otherwise it becomes resident. If the daemon dies, the
+// next pager takes every present page as resident.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+
+#include "host/pager/inbox.h"
+
+namespace tierswap {
+
+class Streamer final : public GuestMemory::Observer {
+ public:
+  // `others` gets the faults that are not bulk. `on_resident` is called with each group of pages
+  // that have become resident, which may put the guest above its limit.
+  Streamer(Loop& loop, WorkerScope& workers, GuestMemory& memory, const MemoryBackend& backend,
+           Frames& frames, Inbox& inbox, Observer& others,
+           std::function<void(std::span<const PageNo>)> on_resident);
+
+  // The most pages that it has installed at once, for a guest of that size.
+  static uint32_t max_pages(uint32_t guest_pages);
+
+  void on_faults(std::span<const Fault> faults, Callback prepare) override;
+
+  // False if the fault is left to the caller. Its page is then not streamed.
+  bool try_serve(const Fault& fault);
+  void dismiss(PageNo streamed);  // It will soon be absent or resident.
+  void on_frames_vacated();
+  uint32_t frames_wanted() const;
+  uint64_t streamed_pages() const { return streamed_pages_; }
+  // For a guest that arrives: a bit for each page. Those without it are the first to be evicted.
+  void expect_hot(Bytes bitmap) { hot_ = std::move(bitmap); }
+
+ private:
+  struct Batch {
+    uint32_t size = 0;   // The pages that it could have had.
+    uint32_t pages = 0;  // Those that it has.
+    PageNo end = 0;
+    bool is_reached = false;
+    bool is_retired = false;
+  };
+  // One worker's part of a batch.
+  struct Piece {
+    enum class Phase : uint8_t { reading, installing, shown, leaving };
+
+    bool must_leave() const { return is_dismissed || batch->is_retired; }
+
+    std::shared_ptr<Batch> batch;
+    PageRange span;
+    std::vector<PageNo> pages;  // In order. After the reading, exactly those that it streams.
+    bool is_held_back = false;
+    Phase phase = Phase::reading;
+    bool has_saved_pages = false;
+    std::vector<PageNo> open;  // In order.
+    bool is_dismissed = false;
+  };
+
+  Piece& piece_with(PageNo streamed);
+  bool try_serve_bulk(const Fault& fault);
+  void on_store(Piece& piece, const Fault& fault);
+  std::shared_ptr<Batch> begin_batch(PageNo first, uint32_t size);
+  void reach(Batch& batch);
+  void retire_oldest();
+  Task<> expire_loop();
+
+  Task<> stream(std::list<Piece>::iterator piece);
+  Task<std::vector<PageCopy>> read(const Piece& piece);
+  Task<> read_from_pool(const Piece& piece, std::span<PageCopy> copies);
+  bool must_wait(const Piece& piece) const;
+  void take(Piece& piece, std::vector<PageCopy>& copies);
+  Result<> install(const Piece& piece, std::span<const PageCopy> copies) const;
+  Task<> leave(Piece& piece);
+  std::vector<PageNo> find_written(std::span<const PageNo> open) const;
+  void make_resident(std::span<const PageNo> pages);
+
+  Loop& loop_;
+  WorkerScope& workers_;
+  GuestMemory& memory_;
+  DirectReader& reader_;
+  SwapCache& cache_;
+  Frames& frames_;
+  Inbox& inbox_;
+  Observer& others_;
+  std::function<void(std::span<const PageNo>)> on_resident_;
+
+  std::deque<std::shared_ptr<Batch>> batches_;  // Those that are not retired, oldest first.
+  std::list<Piece> pieces_;
+  uint32_t installed_ = 0;
+  bool is_writing_ = false;  // The hypervisor seems to be loading the guest.
+  bool is_reading_pool_ = false;
+  Time last_fault_;
+  uint64_t streamed_pages_ = 0;
+  uint64_t kept_lately_ = 0;
+  Bytes hot_;
+  Signal changed_;
+  Signal retired_;
+  Scope tasks_;
+};
+
+}  // namespace tierswap

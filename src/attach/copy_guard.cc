@@ -6,6 +6,7 @@
 #include <array>
 #include <boost/endian/arithmetic.hpp>
 
+#include "attach/swap_disk.h"
 #include "io/linux/fd.h"
 
 namespace tierswap::attach {
@@ -81,7 +82,7 @@ Result<> mark_copy_lost(const std::string& nbd_socket) {
 GuardOptions guard_options(const std::string& nbd_socket, size_t number) {
   const std::string node = fmt::format("tierswap-guard{}", number);
   return {fmt::format("driver=qcow2,node-name={},read-only=on,file.driver=file,file.filename={}",
-                      node, guard_path(nbd_socket)),
+                      node, with_doubled_commas(guard_path(nbd_socket))),
           fmt::format("driver=raw,node-name={0}-user,read-only=on,file={0}", node)};
 }
 

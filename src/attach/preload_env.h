@@ -14,6 +14,9 @@ inline constexpr const char* kSocket = "TIERSWAP_MEMORY_SOCKET";
 inline constexpr const char* kResidentBytes = "TIERSWAP_RESIDENT_BYTES";
 // The blocks that QEMU will map, as format_blocks() writes them.
 inline constexpr const char* kBlocks = "TIERSWAP_BLOCKS";
+// The memory that may be plugged in later, and the guest after which its VMs are named.
+inline constexpr const char* kPluggableBytes = "TIERSWAP_PLUGGABLE_BYTES";
+inline constexpr const char* kGuestName = "TIERSWAP_GUEST_NAME";
 // For any other program, the RAM is the first block that is at least this large.
 inline constexpr const char* kMinRamBytes = "TIERSWAP_MIN_RAM_BYTES";
 // An inherited descriptor of /dev/userfaultfd, which an unprivileged process could not open.
@@ -22,12 +25,20 @@ inline constexpr const char* kUserfaultfdDevice = "TIERSWAP_USERFAULTFD_DEVICE";
 // launch/arrival.h.
 inline constexpr const char* kArrivalMonitor = "TIERSWAP_ARRIVAL_MONITOR";
 inline constexpr const char* kArrivalLifeline = "TIERSWAP_ARRIVAL_LIFELINE";
-// An inherited pipe and its inode, to which a byte is written when the RAM has been found.
+// A file that QEMU is told to read its configuration from, and that the library stands in for. So
+// the library knows QEMU from the programs that start it.
+inline constexpr const char* kConfigFile = "TIERSWAP_CONFIG_FILE";
+// An inherited pipe and its inode, to which each Report is written.
 inline constexpr const char* kReportPipe = "TIERSWAP_REPORT_PIPE";
 inline constexpr const char* kReportInode = "TIERSWAP_REPORT_INODE";
 // If a program in between has closed that pipe, this process gets kRamFoundSignal instead.
 inline constexpr const char* kRunner = "TIERSWAP_RUNNER";
 inline constexpr int kRamFoundSignal = SIGUSR1;
+
+enum class Report : char {
+  ram_found,
+  in_qemu,  // It will end rather than run its guest unpaged.
+};
 
 struct Block {
   uint64_t bytes = 0;

@@ -100,10 +100,16 @@ Result<> probe_swap_disk(const std::string& nbd_socket) {
   return fail(Code::unreachable, "the host daemon hung up at " + nbd_socket);
 }
 
+std::string with_doubled_commas(std::string_view text) {
+  std::string value;
+  for (const char c : text) value.append(c == ',' ? 2 : 1, c);
+  return value;
+}
+
 std::string blocker_option(const std::string& nbd_socket) {
   return fmt::format(
       "driver=vmdk,node-name=tierswap-no-migration,read-only=on,file.driver=file,file.filename={}",
-      blocker_path(nbd_socket));
+      with_doubled_commas(blocker_path(nbd_socket)));
 }
 
 }  // namespace tierswap::attach

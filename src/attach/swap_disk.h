@@ -36,6 +36,9 @@ Result<> hold_swap_disk(const std::string& nbd_socket);
 // a disk with a guard counts it as its first client. `unreachable` means that no daemon answered.
 Result<> probe_swap_disk(const std::string& nbd_socket);
 
+// As the value in a QEMU option, where a comma would end it.
+std::string with_doubled_commas(std::string_view text);
+
 // The argument of the `-blockdev` option that opens it. QEMU's refusal quotes the node's name.
 std::string blocker_option(const std::string& nbd_socket);
 

@@ -10,6 +10,11 @@ namespace tierswap::tuning {
 // Between attempts to reach a restarting daemon. It is short because the guest's faults wait.
 constexpr int kGuestReconnectDelayMs = 10;
 
+// Plugging in memory fails if its VM is not added within this time. The guest may be waiting.
+constexpr int kHotPlugTimeoutMs = 5000;
+// Smaller blocks that a running QEMU maps are taken for the memory of devices, such as their ROMs.
+constexpr size_t kMinPluggedBytes = 32 * kMiB;
+
 // A longer read into paged RAM is made in parts, so that a guest cannot make its hypervisor
 // allocate much.
 constexpr size_t kMaxBounceBufferBytes = kMiB;

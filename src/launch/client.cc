@@ -1,8 +1,6 @@
 #include "launch/client.h"
 
 #include <fmt/core.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 
 #include <map>
 
@@ -16,12 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 Result<Fd> connect_to(const fs::path& folder) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  socket_in(folder).native().copy(address.sun_path, sizeof address.sun_path - 1);
-  Fd socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0) {
-    return socket;
-  }
+  if (Fd socket = connect_to_launch_socket(folder)) return socket;
   const bool is_denied = errno == EACCES;
   const std::string error =
       fail_errno("cannot connect to " + socket_in(folder).string()).error().message;

@@ -4,8 +4,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "attach/paged_memory.h"
+#include "attach/tell_user.h"
 #include "base/limits.h"
 #include "daemon/process.h"
 
@@ -18,6 +20,12 @@ namespace fs = std::filesystem;
 // warn of a library that it cannot read, and the guest would run unpaged.
 Result<fs::path> find_library() {
   const fs::path here = program_folder();
+  if (here.native().find_first_of(" :$") != std::string::npos) {
+    return fail(Code::invalid,
+                fmt::format("a library cannot be preloaded from '{}'; install tierswap in a folder "
+                            "whose path has no space, colon or dollar sign",
+                            here.string()));
+  }
   for (const fs::path& folder : {here, here.parent_path() / "lib/tierswap"}) {
     const fs::path library = folder / preload::kLibrary;
     if (Fd(::open(library.c_str(), O_RDONLY | O_CLOEXEC))) return library;
@@ -31,9 +39,16 @@ void set_variable(const char* name, const auto& value) {
   ::setenv(name, fmt::format("{}", value).c_str(), 1);
 }
 
+bool is_ksm_running() { return std::ifstream("/sys/kernel/mm/ksm/run").get() == '1'; }
+
 }  // namespace
 
-Result<> prepare_environment(const QemuCommand& command, Vm vm, uint64_t resident_bytes) {
+void introduce_to_library(QemuCommand& command, const char* file) {
+  set_variable(preload::kConfigFile, file);
+  command.add_option("-readconfig", file);
+}
+
+Result<> prepare_environment(const QemuCommand& command, const std::string& guest, Vm vm) {
   if (vm.userfaultfd_device) {
     ::fcntl(vm.userfaultfd_device.get(), F_SETFD, 0);
     set_variable(preload::kUserfaultfdDevice, vm.userfaultfd_device.release());
@@ -41,13 +56,17 @@ Result<> prepare_environment(const QemuCommand& command, Vm vm, uint64_t residen
   if (const Result<> allowed = PagedMemory::probe(true); !allowed) return allowed;
   const Result<fs::path> library = find_library();
   if (!library) return fail(library);
+  if (command.asks_for_merging().value_or(is_ksm_running()))
+    tell_user("tierswap: KSM cannot merge paged RAM, so this guest's pages are not shared\n");
   const char* others = std::getenv("LD_PRELOAD");
   set_variable("LD_PRELOAD",
                library->string() + (others == nullptr ? "" : fmt::format(":{}", others)));
+  set_variable(preload::kGuestName, guest);
+  set_variable(preload::kPluggableBytes, std::min(command.max_ram_bytes(), kMaxVmBytes));
   set_variable(preload::kSocket, vm.socket);
-  set_variable(preload::kResidentBytes, resident_bytes);
+  set_variable(preload::kResidentBytes, vm.resident_bytes);
   set_variable(preload::kBlocks, preload::format_blocks(command.memory_blocks()));
-  set_variable(preload::kMinRamBytes, std::clamp(resident_bytes, kPageSize, vm.size_bytes));
+  set_variable(preload::kMinRamBytes, std::clamp(vm.resident_bytes, kPageSize, vm.size_bytes));
   return {};
 }
 

@@ -3,21 +3,19 @@
 // The socket's permissions are the only credential.
 #pragma once
 
-#include <filesystem>
-
-#include "io/linux/fd.h"
+#include "attach/launch_message.h"
+#include "format/messages.pb.h"
 
 namespace tierswap::launch {
 
-// What the VM is for. A swap disk always gets a new, transient VM.
-enum class Use : uint8_t { ram, disk, incoming_disk, incoming_ram };
+constexpr bool is_ram(Use use) { return use == Use::ram || use == Use::incoming_ram; }
 
 struct Request {
   std::string name;
   // For RAM: if it is given, and the host has no VM of that name, the host admits a transient one.
   uint64_t size_bytes = 0;
-  uint64_t limit_bytes = 0;  // A disk's quota, or the resident RAM. Zero leaves that to the host.
   Use use = Use::ram;
+  pb::GuestStart start{};
 };
 
 struct Vm {
@@ -27,10 +25,6 @@ struct Vm {
   // /dev/userfaultfd, if the daemon may open it. Whoever holds it needs no privilege to page RAM.
   Fd userfaultfd_device = Fd();
 };
-
-inline std::filesystem::path socket_in(const std::filesystem::path& folder) {
-  return folder / "launch";
-}
 
 // None of these blocks. The receiving ones are for a socket that is readable.
 void send_request(const Fd& socket, const Request& request);

@@ -5,7 +5,10 @@
 #include <algorithm>
 #include <cmath>
 #include <filesystem>
+#include <fstream>
 #include <nlohmann/json.hpp>
+#include <ranges>
+#include <regex>
 #include <set>
 
 #include "attach/copy_guard.h"
@@ -100,6 +103,11 @@ bool is_on(const std::string& value) {
   return value == "on" || value == "true" || value == "yes" || value == "y" || value == "on-fault";
 }
 
+bool can_be_read_twice(const std::string& path) {
+  std::error_code missing;
+  return std::filesystem::is_regular_file(path, missing) && std::ifstream(path);
+}
+
 std::unexpected<Error> refuse(std::string_view what, std::string_view reason) {
   return fail(Code::invalid,
               fmt::format("{} cannot be used with paged RAM: {}. Remove it, or give the guest a "
@@ -125,7 +133,28 @@ std::string vm_name_for(const std::string& guest) {
 }
 
 QemuCommand::QemuCommand(std::vector<std::string> words)
-    : words_(std::move(words)), program_(std::ranges::find_if(words_, is_qemu) - words_.begin()) {}
+    : words_(std::move(words)), program_(std::ranges::find_if(words_, is_qemu) - words_.begin()) {
+  for (const size_t at : arguments_of("readconfig")) read_config(at);
+}
+
+void QemuCommand::read_config(size_t position) {
+  if (!can_be_read_twice(words_[position])) return;
+  const std::regex group(R"re(^\[\s*([^\s\]]+)\s*(?:"([^"]*)")?)re");
+  const std::regex property(R"re(^\s*([^\s#]+)\s+=\s*"([^"]*))re");
+  std::ifstream file(words_[position]);
+  for (std::string line; std::getline(file, line);) {
+    if (std::smatch found; std::regex_search(line, found, group)) {
+      file_options_.push_back({position, found[1] == "memory" ? "m" : found.str(1), {}});
+      if (found[2].matched) file_options_.back().properties["id"] = found[2];
+    } else if (!file_options_.empty() && std::regex_search(line, found, property)) {
+      file_options_.back().properties[found[1]] = found[2];
+    }
+  }
+}
+
+void QemuCommand::add_option(const std::string& name, const std::string& argument) {
+  if (program_ < words_.size()) words_.insert(words_.end(), {name, argument});
+}
 
 std::vector<size_t> QemuCommand::arguments_of(std::string_view name) const {
   std::vector<size_t> positions;
@@ -140,9 +169,13 @@ std::vector<size_t> QemuCommand::arguments_of(std::string_view name) const {
 
 std::vector<QemuCommand::Properties> QemuCommand::options(std::string_view name,
                                                           const std::string& implied) const {
-  std::vector<Properties> all;
-  for (const size_t at : arguments_of(name)) all.push_back(parse_properties(words_[at], implied));
-  return all;
+  std::multimap<size_t, Properties> all;
+  for (const size_t at : arguments_of(name)) all.emplace(at, parse_properties(words_[at], implied));
+  for (const FileOption& option : file_options_) {
+    if (option.name == name) all.emplace(option.position, option.properties);
+  }
+  const auto in_order = all | std::views::values;
+  return {in_order.begin(), in_order.end()};
 }
 
 std::vector<std::string> QemuCommand::values(std::string_view name, const std::string& implied,
@@ -154,9 +187,37 @@ std::vector<std::string> QemuCommand::values(std::string_view name, const std::s
   return all;
 }
 
+std::vector<std::string> QemuCommand::machine_values(const std::string& key) const {
+  std::vector<std::string> all = values("machine", "type", key);
+  std::ranges::copy(values("M", "type", key), std::back_inserter(all));
+  return all;
+}
+
+bool QemuCommand::has_no_guest() const {
+  const std::vector<std::string> types = machine_values("type");
+  const std::regex question("--?(h|help|version)");
+  const std::regex list(R"((.*,)?(help|\?))");
+  return (!types.empty() && types.back() == "none") ||
+         (words_.size() == program_ + 2 && std::regex_match(words_.back(), question)) ||
+         (!guest_name() && std::regex_match(words_.back(), list));
+}
+
+std::optional<bool> QemuCommand::asks_for_merging() const {
+  std::vector<std::string> said = machine_values("mem-merge");
+  std::ranges::copy(values("object", "qom-type", "merge"), std::back_inserter(said));
+  return said.empty() ? std::nullopt : std::optional(std::ranges::any_of(said, is_on));
+}
+
 std::optional<std::string> QemuCommand::guest_name() const {
   const std::vector<std::string> names = values("name", "guest", "guest");
   return names.empty() ? std::nullopt : std::optional(names.back());
+}
+
+pb::GuestStart QemuCommand::start() const {
+  pb::GuestStart start;
+  for (const size_t at : arguments_of("uuid")) start.set_uuid(words_[at]);
+  start.set_resumes(is_incoming() || !arguments_of("loadvm").empty());
+  return start;
 }
 
 int QemuCommand::monitor_socket() const {
@@ -170,10 +231,8 @@ int QemuCommand::monitor_socket() const {
 std::set<std::string> QemuCommand::main_backends() const {
   std::set<std::string> ids;
   for (const std::string& id : values("numa", "type", "memdev")) ids.insert(id_in(id));
-  for (const char* name : {"machine", "M"}) {
-    for (const char* key : {"memory-backend", "memory_backend"}) {
-      for (const std::string& id : values(name, "type", key)) ids.insert(id_in(id));
-    }
+  for (const char* key : {"memory-backend", "memory_backend"}) {
+    for (const std::string& id : machine_values(key)) ids.insert(id_in(id));
   }
   return ids;
 }
@@ -196,7 +255,8 @@ std::vector<preload::Block> QemuCommand::memory_blocks() const {
         {round_up(parse_qemu_size(object["size"], 1), kPageSize), ram.contains(object["id"])});
   }
   if (main_backends().empty()) {
-    const std::vector<std::string> sizes = values("m", "size", "size");
+    std::vector<std::string> sizes = values("m", "size", "size");
+    if (sizes.empty()) sizes = machine_values("memory.size");
     const uint64_t bytes = sizes.empty() ? 0 : parse_qemu_size(sizes.back(), kMiB);
     blocks.push_back({bytes == 0 ? kDefaultRamBytes : round_up(bytes, kRamAlignment), true});
   }
@@ -204,6 +264,12 @@ std::vector<preload::Block> QemuCommand::memory_blocks() const {
 }
 
 uint64_t QemuCommand::ram_bytes() const { return preload::ram_bytes_of(memory_blocks()); }
+
+uint64_t QemuCommand::max_ram_bytes() const {
+  std::vector<std::string> sizes = values("m", "size", "maxmem");
+  if (sizes.empty()) sizes = machine_values("memory.max-size");
+  return sizes.empty() ? 0 : parse_qemu_size(sizes.back(), 1);
+}
 
 Result<> QemuCommand::check_pageable() const {
   for (const auto& [option, key] : {std::pair{"device", "driver"}, std::pair{"blockdev", "driver"},
@@ -214,12 +280,18 @@ Result<> QemuCommand::check_pageable() const {
       }
     }
   }
-  if (!arguments_of("readconfig").empty()) {
-    return refuse("-readconfig", "RAM that the file describes would not be paged");
+  for (const size_t at : arguments_of("readconfig")) {
+    if (can_be_read_twice(words_[at])) continue;
+    return refuse(
+        "-readconfig",
+        words_[at] +
+            " is not a readable, regular file, so RAM that it describes would not be paged");
   }
+  if (std::ranges::count(values("global", "", "property"), "memdev") > 0)
+    return refuse("a global memdev", "that memory would not be paged");
   for (const char* option : {"set", "global"}) {
     for (const size_t at : arguments_of(option)) {
-      if (words_[at].contains(".memdev=") || words_[at].contains("property=memdev"))
+      if (words_[at].contains(".memdev="))
         return refuse(fmt::format("-{} {}", option, words_[at]), "that memory would not be paged");
     }
   }

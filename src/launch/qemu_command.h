@@ -1,6 +1,6 @@
 // Reads a QEMU command line, in the KEY=VALUE form that people write and in the JSON form that
-// libvirt writes. It knows only the options that matter to paging and to swap disks, and leaves
-// every mistake for QEMU to report.
+// libvirt writes, with the files that -readconfig names. It knows only the options that matter to
+// paging and to swap disks, and leaves every mistake for QEMU to report.
 #pragma once
 
 #include <map>
@@ -10,6 +10,7 @@
 
 #include "attach/preload_env.h"
 #include "base/result.h"
+#include "format/messages.pb.h"
 
 namespace tierswap::launch {
 
@@ -34,6 +35,11 @@ class QemuCommand {
   explicit QemuCommand(std::vector<std::string> words);
 
   const std::vector<std::string>& words() const { return words_; }
+  // Does nothing if it is not QEMU.
+  void add_option(const std::string& name, const std::string& argument);
+
+  // Whether it only asks what QEMU can do, as libvirt does of a new emulator.
+  bool has_no_guest() const;
   std::optional<std::string> guest_name() const;
   // The listening socket that libvirt has passed for the monitor, or -1.
   int monitor_socket() const;
@@ -41,12 +47,19 @@ class QemuCommand {
   // The blocks of memory that QEMU maps as it starts, in that order. Empty if it is not QEMU.
   std::vector<preload::Block> memory_blocks() const;
   uint64_t ram_bytes() const;
+  uint64_t max_ram_bytes() const;  // Zero unless memory can be plugged in.
 
   // Fails if the guest has something that cannot be safe with paged RAM, and names it.
   Result<> check_pageable() const;
 
+  // Whether KSM is to merge its pages, if it says.
+  std::optional<bool> asks_for_merging() const;
+
   // Whether the guest comes from a migration or from a saved state, instead of booting.
   bool is_incoming() const { return !arguments_of("incoming").empty(); }
+
+  // What the host is to know of it, but for its limits.
+  pb::GuestStart start() const;
 
   // Fails for a tierswap disk that is not named as export_name_for_libvirt() names it.
   Result<std::vector<SwapDisk>> swap_disks() const;
@@ -58,6 +71,15 @@ class QemuCommand {
  private:
   using Properties = std::map<std::string, std::string>;
 
+  // A group of a configuration file, as the option that would say the same.
+  struct FileOption {
+    size_t position;  // Of the file's name.
+    std::string name;
+    Properties properties;
+  };
+
+  void read_config(size_t position);
+  std::vector<std::string> machine_values(const std::string& key) const;
   // Where the argument of each use of an option is. `name` has no dash.
   std::vector<size_t> arguments_of(std::string_view name) const;
   // A first value without a key is given the key `implied`.
@@ -71,6 +93,7 @@ class QemuCommand {
 
   std::vector<std::string> words_;
   size_t program_;  // Where QEMU's own name is, or the number of words.
+  std::vector<FileOption> file_options_;
 };
 
 }  // namespace tierswap::launch

@@ -17,9 +17,11 @@
 #include <set>
 
 #include "attach/paged_memory.h"
+#include "attach/preload/plugged_ram.h"
 #include "attach/preload/syscall_filter.h"
 #include "attach/preload_env.h"
 #include "attach/tell_user.h"
+#include "attach/tuning.h"
 #include "base/limits.h"
 #include "base/size.h"
 #include "io/linux/fd.h"
@@ -50,6 +52,7 @@ struct Claims {
   std::recursive_mutex mutex;  // Attaching calls mmap() again.
   std::vector<Block> expected = parse_blocks(text_in(kBlocks));
   uint64_t total_bytes = ram_bytes_of(expected);  // Zero while it is not known.
+  bool is_qemu = false;
   bool attaching = false;
   std::map<uint64_t, uint64_t> blocks;  // The offset and the size of each that is claimed.
   uint64_t claimed_bytes = 0;
@@ -63,6 +66,9 @@ Claims& claims() {
 }
 
 std::atomic<PagedMemory*> ram;
+std::atomic<uint64_t> room_bytes;  // After the RAM, for `plugged`.
+std::atomic<PluggedRam*> plugged;
+std::atomic<bool> is_machine_made;
 std::atomic<bool> is_carved;  // Whether the RAM is several blocks, in a range of our own.
 
 uint64_t offset_in_ram(const void* address) {
@@ -131,7 +137,14 @@ bool is_block_of_ram(Claims& all, size_t bytes, int protection) {
   }
   const auto found = std::ranges::find(all.expected, bytes, &Block::bytes);
   if (found == all.expected.end()) {
-    if (is_large) tell_user("tierswap: a further block of {} is not paged\n", format_size(bytes));
+    // QEMU maps all RAM before any firmware, so no guest starts if the launcher has misread it.
+    if (all.is_qemu && all.claimed_bytes < all.total_bytes) {
+      exit_with_error(fmt::format(
+          "QEMU has mapped {} that its options do not show; give the RAM with -m or -object",
+          format_size(bytes)));
+    }
+    if (is_large || (is_machine_made && bytes >= tuning::kMinPluggedBytes))
+      tell_user("tierswap: a further block of {} is not paged\n", format_size(bytes));
     return false;
   }
   const Block block = *found;
@@ -140,28 +153,51 @@ bool is_block_of_ram(Claims& all, size_t bytes, int protection) {
 }
 
 // The paged memory takes the file's place, so the file must mean nothing to anyone.
-void replace_file(Claims& all, int fd, int flags) {
+Result<> replace_file(Claims& all, int fd, int flags) {
+  if ((flags & MAP_ANONYMOUS) != 0) return {};
   struct stat file{};
   struct statfs system{};
-  if (::fstat(fd, &file) != 0 || ::fstatfs(fd, &system) != 0) exit_with_error("its file is closed");
+  if (::fstat(fd, &file) != 0 || ::fstatfs(fd, &system) != 0)
+    return fail(Code::invalid, "its file is closed");
   if (system.f_type == HUGETLBFS_MAGIC) {
-    exit_with_error("it is in huge pages, and pages are evicted 4 KiB at a time");
+    return fail(Code::invalid, "it is in huge pages, and pages are evicted 4 KiB at a time");
   }
   if (!S_ISREG(file.st_mode) || file.st_blocks > 0) {
-    exit_with_error("its file has contents, which the guest would not see; name a folder instead");
+    return fail(Code::invalid,
+                "its file has contents, which the guest would not see; name a folder instead");
   }
   if ((flags & MAP_SHARED) != 0 && file.st_nlink > 0) {
-    exit_with_error(
+    return fail(
+        Code::invalid,
         "it is shared through a named file, in which other processes would not find it; use "
         "share=off, or memory-backend-memfd");
   }
   all.files.emplace(file.st_dev, file.st_ino);
+  return {};
+}
+
+// virtio-mem reserves nothing for its block, most of which may never be used.
+bool is_plugged_in(size_t bytes, int protection, int flags) {
+  return plugged != nullptr && is_machine_made && bytes >= tuning::kMinPluggedBytes &&
+         protection == (PROT_READ | PROT_WRITE) && (flags & MAP_NORESERVE) == 0;
+}
+
+void* plug_in(Claims& all, size_t bytes) {
+  all.attaching = true;
+  const Result<void*> address = plugged.load()->plug(bytes);
+  all.attaching = false;
+  if (address) return *address;
+  tell_user("tierswap: cannot page another {}: {}\n", format_size(bytes), address.error().message);
+  errno = ENOMEM;
+  return MAP_FAILED;
 }
 
 void attach(void* address, size_t first_block_bytes, uint64_t total_bytes) {
-  if (first_block_bytes < total_bytes) {
-    address = ::mmap(suggest_address(total_bytes, PROT_NONE), total_bytes + kGuardBytes, PROT_NONE,
-                     MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  room_bytes = 2 * number_in(kPluggableBytes);  // Blocks leave gaps.
+  if (first_block_bytes < total_bytes + room_bytes) {
+    address =
+        ::mmap(suggest_address(total_bytes, PROT_NONE), total_bytes + room_bytes + kGuardBytes,
+               PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (address == MAP_FAILED) exit_with_error("there are no addresses for it");
     is_carved = true;
   }
@@ -173,21 +209,29 @@ void attach(void* address, size_t first_block_bytes, uint64_t total_bytes) {
                                      .waits_for_daemon = true});
   if (!memory) exit_with_error(memory.error().message);
   ram = memory->release();
+  if (room_bytes > 0) {
+    plugged = new PluggedRam(  // NOLINT(*-owning-memory)
+        {std::to_address(ram.load()->bytes().end()), room_bytes.load()},
+        std::filesystem::path(text_in(kSocket)).parent_path(), text_in(kGuestName));
+  }
   if (const Result<> guarded = guard_ram(ram_bytes()); !guarded) {
     exit_with_error(guarded.error().message);
   }
+}
+
+bool write_report(Report report) {
+  const auto pipe = static_cast<int>(number_in(kReportPipe));
+  struct stat file{};
+  return ::fstat(pipe, &file) == 0 && S_ISFIFO(file.st_mode) &&
+         file.st_ino == number_in(kReportInode) && ::write(pipe, &report, 1) == 1;
 }
 
 // A runner that is not told kills this process later, when the guest has something to lose. A
 // signal alone will not do, since it reaches neither another user nor another PID namespace.
 void tell_runner() {
   const auto runner = static_cast<pid_t>(number_in(kRunner));
-  if (runner == 0) return;
-  const auto pipe = static_cast<int>(number_in(kReportPipe));
-  struct stat file{};
-  const bool has_pipe =
-      ::fstat(pipe, &file) == 0 && S_ISFIFO(file.st_mode) && file.st_ino == number_in(kReportInode);
-  if (has_pipe ? ::write(pipe, "", 1) == 1 : ::kill(runner, kRamFoundSignal) == 0) return;
+  if (runner == 0 || write_report(Report::ram_found) || ::kill(runner, kRamFoundSignal) == 0)
+    return;
   exit_with_error("`tierswap run` is out of reach; let QEMU inherit its open files");
 }
 
@@ -198,17 +242,29 @@ void exit_with_error(std::string_view reason) {
   ::_exit(EXIT_FAILURE);
 }
 
+void expect_blocks_in_order() {
+  const std::scoped_lock lock(claims().mutex);
+  claims().is_qemu = true;
+  write_report(Report::in_qemu);
+}
+
+void note_machine_is_made() { is_machine_made.store(true, std::memory_order_relaxed); }
+
 std::optional<void*> claim_ram(void* address, size_t bytes, int protection, int flags, int fd) {
   // An allocator's own mappings end here, before anything is allocated or locked.
   if ((flags & MAP_FIXED) == 0 || protection == PROT_NONE) return std::nullopt;
   if (will_be_refused(protection, flags, fd)) return std::nullopt;
   Claims& all = claims();
   const std::scoped_lock lock(all.mutex);
-  if (all.attaching || !is_block_of_ram(all, bytes, protection)) return std::nullopt;
+  if (all.attaching) return std::nullopt;
+  if (is_plugged_in(bytes, protection, flags) && replace_file(all, fd, flags))
+    return plug_in(all, bytes);
+  if (!is_block_of_ram(all, bytes, protection)) return std::nullopt;
   // Before attaching, which waits for as long as the daemon is away.
   if (ram == nullptr) tell_runner();
   if (protection != (PROT_READ | PROT_WRITE)) exit_with_error("it is read-only");
-  if ((flags & MAP_ANONYMOUS) == 0) replace_file(all, fd, flags);
+  if (const Result<> free = replace_file(all, fd, flags); !free)
+    exit_with_error(free.error().message);
   if (ram == nullptr) {
     submit_to_arrival_check();
     all.attaching = true;
@@ -235,6 +291,7 @@ void* suggest_address(size_t bytes, int protection) {
 bool keep_mapped(const void* address, size_t bytes) {
   const uint64_t offset = offset_in_ram(address);
   if (!is_carved || ram == nullptr || offset >= ram_bytes().size() + kGuardBytes) return false;
+  if (plugged != nullptr) plugged.load()->unplug(address);
   std::unique_lock lock(claims().mutex);
   const auto block = claims().blocks.extract(offset);
   lock.unlock();
@@ -244,17 +301,22 @@ bool keep_mapped(const void* address, size_t bytes) {
 
 std::span<const char> ram_bytes() {
   const PagedMemory* memory = ram;
-  return memory == nullptr ? std::span<char>() : memory->bytes();
+  if (memory == nullptr) return {};
+  return {memory->bytes().data(), memory->bytes().size() + room_bytes};
 }
 
 bool is_ram(const void* address) { return offset_in_ram(address) < ram_bytes().size(); }
 
 bool free_ram(const void* address, size_t bytes) {
-  const uint64_t offset = offset_in_ram(address);
-  if (offset % kPageSize != 0 || bytes > ram_bytes().size() - offset) return false;
+  const std::shared_ptr<PagedMemory> block =
+      plugged == nullptr ? nullptr : plugged.load()->block_at(address);
+  PagedMemory& memory = block ? *block : *ram;
+  const uint64_t offset = static_cast<const char*>(address) - memory.bytes().data();
+  const uint64_t size = memory.bytes().size();
+  if (offset % kPageSize != 0 || offset > size || bytes > size - offset) return false;
   const PageRange pages{static_cast<PageNo>(offset / kPageSize),
                         static_cast<uint32_t>(divide_up(bytes, kPageSize))};
-  ram.load()->free(pages);
+  memory.free(pages);
   return true;
 }
 

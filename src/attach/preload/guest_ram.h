@@ -18,6 +18,12 @@ namespace tierswap::preload {
 
 [[noreturn]] void exit_with_error(std::string_view reason);
 
+// Call it once this process has shown itself to be the QEMU whose options the launcher has read.
+void expect_blocks_in_order();
+
+// From now on, a large block is one that is plugged in.
+void note_machine_is_made();
+
 // If these arguments of mmap() are for a block of the RAM, returns where that block is.
 std::optional<void*> claim_ram(void* address, size_t bytes, int protection, int flags, int fd);
 
@@ -28,7 +34,7 @@ void* suggest_address(size_t bytes, int protection);
 // Whether munmap() is to do nothing for these arguments. It frees the pages of an unplugged DIMM.
 bool keep_mapped(const void* address, size_t bytes);
 
-// Empty until the first block has been claimed.
+// With the room for blocks that are plugged in. Empty until the first block has been claimed.
 std::span<const char> ram_bytes();
 bool is_ram(const void* address);
 

@@ -1,6 +1,7 @@
 // Interposes on a hypervisor's calls to the C library. The hooks of mmap() and munmap() make the
 // guest's RAM a PagedMemory; see guest_ram.h. The others keep devices and other processes from
 // using the RAM unseen; see bounce.h and syscall_filter.h.
+#include <dlfcn.h>
 #include <fmt/core.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -22,6 +23,7 @@
 #include "attach/preload/bounce.h"
 #include "attach/preload/guest_ram.h"
 #include "attach/preload/syscall_filter.h"
+#include "attach/preload_env.h"
 #include "attach/tell_user.h"
 
 namespace tierswap::preload {
@@ -198,6 +200,17 @@ int control(int fd, uint32_t request, void* argument) {
   return failure(EPERM);
 }
 
+// The pager knows the threads of a migration by their names.
+FILE* open_stream(const char* path, const char* mode) {
+  static auto config = std::to_array("[name]\ndebug-threads = \"on\"\n");
+  if (const char* ours = std::getenv(kConfigFile);
+      ours == nullptr || path == nullptr || std::strcmp(ours, path) != 0) {
+    return reinterpret_cast<decltype(&open_stream)>(::dlsym(RTLD_NEXT, "fopen64"))(path, mode);
+  }
+  expect_blocks_in_order();
+  return ::fmemopen(config.data(), config.size() - 1, "r");
+}
+
 [[gnu::constructor]] void on_load() {
   if (const Result<> done = refuse_pinning_interfaces(); !done)
     exit_with_error(done.error().message);
@@ -218,6 +231,17 @@ void* mmap64(void* address, size_t bytes, int protection, int flags, int fd,
 
 int munmap(void* address, size_t bytes) noexcept {
   return keep_mapped(address, bytes) ? 0 : static_cast<int>(::syscall(SYS_munmap, address, bytes));
+}
+
+FILE* fopen64(const char* path, const char* mode) { return open_stream(path, mode); }
+
+// QEMU first calls this as it enters its main loop.
+int g_main_context_prepare(void* context, int* priority) {
+  static const auto next =
+      reinterpret_cast<int (*)(void*, int*)>(::dlsym(RTLD_NEXT, "g_main_context_prepare"));
+  thread_local const bool is_main_thread = ::gettid() == ::getpid();
+  if (is_main_thread) note_machine_is_made();
+  return next(context, priority);
 }
 
 long mbind(void* address, size_t bytes, int mode, const unsigned long* nodes,

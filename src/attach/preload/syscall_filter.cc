@@ -1,5 +1,7 @@
 #include "attach/preload/syscall_filter.h"
 
+#include <gnu/lib-names.h>
+#include <link.h>
 #include <linux/audit.h>
 #include <linux/filter.h>
 #include <linux/io_uring.h>
@@ -14,7 +16,7 @@
 #include <array>
 #include <vector>
 
-#include "io/linux/fd.h"
+#include "attach/userfaultfd.h"
 
 namespace tierswap::preload {
 namespace {
@@ -67,7 +69,6 @@ struct Condition {
 constexpr uint32_t low_word(uint32_t argument) {
   return offsetof(seccomp_data, args) + argument * sizeof(uint64_t);
 }
-constexpr uint32_t high_word(uint32_t argument) { return low_word(argument) + sizeof(uint32_t); }
 constexpr Condition call(uint32_t number) { return {offsetof(seccomp_data, nr), number}; }
 constexpr Condition request_in(Ioctls ioctls) {
   return {low_word(1), ioctls.first, ioctls.last, 0xffff};
@@ -82,14 +83,13 @@ class Filter {
   void refuse(const std::vector<Condition>& conditions) { add(conditions, kRefusal); }
 
   // A filter compares 32 bits at a time, so a range of addresses takes up to three rules.
-  void refuse_if_points_into(std::span<const char> memory, uint32_t argument,
+  void refuse_if_points_into(std::span<const char> memory, uint32_t offset,
                              const std::vector<Condition>& conditions) {
     const auto refuse_between = [&](uint64_t first, uint64_t last) {
       std::vector<Condition> all = conditions;
-      all.push_back({high_word(argument), static_cast<uint32_t>(first >> 32),
+      all.push_back({offset + uint32_t{sizeof offset}, static_cast<uint32_t>(first >> 32),
                      static_cast<uint32_t>(last >> 32)});
-      all.push_back(
-          {low_word(argument), static_cast<uint32_t>(first), static_cast<uint32_t>(last)});
+      all.push_back({offset, static_cast<uint32_t>(first), static_cast<uint32_t>(last)});
       if (first <= last) refuse(all);
     };
     constexpr uint64_t kLowBits = UINT32_MAX;
@@ -142,6 +142,24 @@ class Filter {
   std::vector<sock_filter> code_;
 };
 
+std::span<const char> code_of_c_library() {
+  std::span<const char> code;
+  ::dl_iterate_phdr(
+      [](dl_phdr_info* object, size_t, void* found) {
+        if (!std::string_view(object->dlpi_name).ends_with("/" LIBC_SO)) return 0;
+        for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+          if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
+          // NOLINTNEXTLINE(*-int-to-ptr)
+          const auto* first = reinterpret_cast<const char*>(object->dlpi_addr + segment.p_vaddr);
+          *static_cast<std::span<const char>*>(found) = {first, segment.p_memsz};
+        }
+        return 1;
+      },
+      &code);
+  ensure(!code.empty(), "a program that has loaded this library has the C library");
+  return code;
+}
+
 }  // namespace
 
 bool is_harmless_ioctl(uint32_t request) {
@@ -173,14 +191,26 @@ Result<> guard_ram(std::span<const char> ram) {
     filter.allow({call(number), kIsChecked});
   }
   for (const uint32_t number : {SYS_read, SYS_pread64}) {
-    filter.refuse_if_points_into(ram, 1, {call(number)});
+    filter.refuse_if_points_into(ram, low_word(1), {call(number)});
   }
-  for (const uint32_t number : {SYS_readv, SYS_preadv, SYS_preadv2}) filter.refuse({call(number)});
-  filter.refuse_if_points_into(ram, 0, {call(SYS_madvise), {low_word(2), MADV_REMOVE}});
+  // A filter cannot see where these go. A child has the filter too, and no RAM to guard, but has
+  // its C library elsewhere.
+  for (const uint32_t number : {SYS_readv, SYS_preadv, SYS_preadv2}) {
+    filter.refuse_if_points_into(code_of_c_library(), offsetof(seccomp_data, instruction_pointer),
+                                 {call(number)});
+  }
+  filter.refuse_if_points_into(ram, low_word(0), {call(SYS_madvise), {low_word(2), MADV_REMOVE}});
   // A mapping can have only one userfaultfd. QEMU would find that out only after the source of a
   // post-copy migration has stopped for good, but it checks at the start that it can make one.
+  const auto is_own = [](uint32_t flags_argument) {
+    return Condition{low_word(flags_argument) + uint32_t{sizeof(uint32_t)},
+                     Userfaultfd::kOwnCallMark >> 32};
+  };
+  const Condition makes_one{low_word(1), USERFAULTFD_IOC_NEW};
+  filter.allow({call(SYS_userfaultfd), is_own(0)});
+  filter.allow({call(SYS_ioctl), makes_one, is_own(2)});
   filter.refuse({call(SYS_userfaultfd)});
-  filter.refuse({call(SYS_ioctl), request_in(all_of_type(UFFDIO))});
+  filter.refuse({call(SYS_ioctl), makes_one});
   return filter.install();
 }
 

@@ -29,6 +29,7 @@ struct Options {
   std::string cluster;
   std::string sockets;
   std::string vm;
+  std::string source;
   uint64_t resident_bytes = 0;
   std::vector<std::string> command;
 };
@@ -84,11 +85,14 @@ Result<> become_command(std::vector<std::string> command,
 struct ReportPipe {
   Fd reader;
   Fd writer;
+  std::set<preload::Report> reports;
 
-  bool has_report() const {
-    char byte = 0;
-    return ::read(reader.get(), &byte, 1) == 1;
+  bool has_report(preload::Report wanted = preload::Report::ram_found) {
+    for (preload::Report next{}; ::read(reader.get(), &next, 1) == 1;) reports.insert(next);
+    return reports.contains(wanted);
   }
+  // Such a QEMU may take any time, as when it waits for the client of its console.
+  bool is_patient() { return has_report(preload::Report::in_qemu); }
   bool has_writer() const {
     pollfd state{.fd = reader.get()};
     return ::poll(&state, 1, 0) == 0;
@@ -160,7 +164,7 @@ bool reap(pid_t child, int& status) {
 // A wrapper such as `setsid -f` succeeds before its QEMU has begun. So this waits for as long as a
 // process that the command has left behind may yet report. Returns the signal that ends the wait,
 // which is kRamFoundSignal for any report, or zero if no such process is left.
-int await_orphans(const ReportPipe& pipe, const sigset_t& awaited, bool adopts) {
+int await_orphans(ReportPipe& pipe, const sigset_t& awaited, bool adopts) {
   for (;;) {
     int ignored = 0;
     reap(/*child=*/0, ignored);
@@ -168,6 +172,7 @@ int await_orphans(const ReportPipe& pipe, const sigset_t& awaited, bool adopts) 
         pipe.has_writer() || (adopts && !std::ranges::all_of(own_children(), is_of_another_run));
     const int number = ::sigtimedwait(&awaited, nullptr, &kReportPollInterval);
     if (pipe.has_report()) return preload::kRamFoundSignal;
+    if (number == SIGALRM && pipe.is_patient()) continue;
     if (number > 0 && number != SIGCHLD) return number;
     if (!may_report) return 0;
   }
@@ -206,7 +211,7 @@ Outcome supervise(const std::vector<std::string>& command, ReportPipe& pipe,
   for (int number = 0; number != SIGCHLD || !reap(child, status);) {
     ::sigwait(&awaited, &number);  // The lowest comes first, so the report precedes SIGCHLD.
     mapped_ram |= number == preload::kRamFoundSignal || pipe.has_report();
-    if (number == SIGALRM && !mapped_ram) {
+    if (number == SIGALRM && !mapped_ram && !pipe.is_patient()) {
       std::set<pid_t> spared = adopts ? std::set<pid_t>() : own_children();
       spared.erase(child);
       return {.timed_out = true, .has_ended = kill_descendants({child}, spared)};
@@ -225,22 +230,27 @@ Outcome supervise(const std::vector<std::string>& command, ReportPipe& pipe,
 }
 
 Result<> run(const Options& options) {
-  const launch::QemuCommand command(options.command);
+  launch::QemuCommand command(options.command);
   if (const Result<> safe = command.check_pageable(); !safe) return safe;
   const Result<std::vector<fs::path>> folders = socket_folders(options);
   if (!folders) return fail(folders);
   const launch::Use use = command.is_incoming() ? launch::Use::incoming_ram : launch::Use::ram;
-  Result<launch::Vm> vm = launch::ask_host(*folders, {.name = options.vm, .use = use});
+  pb::GuestStart start = command.start();
+  start.mutable_limits()->set_resident_bytes(options.resident_bytes);
+  start.set_source(options.source);
+  Result<launch::Vm> vm =
+      launch::ask_host(*folders, {.name = options.vm, .use = use, .start = start});
   if (!vm) return fail(vm);
   const std::optional<std::string> arrival =
       command.is_incoming() ? std::optional(vm->socket) : std::nullopt;
-  const Result<> ready = prepare_environment(command, std::move(*vm), options.resident_bytes);
+  const Result<> ready = prepare_environment(command, options.vm, std::move(*vm));
   if (!ready) return ready;
+  introduce_to_library(command, "/dev/../dev/null");
   Result<ReportPipe> pipe = offer_report_pipe();
   if (!pipe) return fail(pipe);
 
   const auto [mapped_ram, timed_out, has_ended, status] =
-      supervise(options.command, *pipe, arrival);
+      supervise(command.words(), *pipe, arrival);
   if (mapped_ram) {
     throw CLI::RuntimeError(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
   }
@@ -264,6 +274,16 @@ Result<> run(const Options& options) {
               program + " mapped no guest RAM before it ended, so nothing was paged");
 }
 
+// CLI11 takes an argument such as "[a,b]" for a list, and has no way to turn that off.
+void restore_brackets(std::vector<std::string>& command) {
+  std::ifstream arguments("/proc/self/cmdline");
+  std::vector<std::string> words;
+  for (std::string word; std::getline(arguments, word, '\0');) words.push_back(word);
+  const auto separator = std::ranges::find(words, "--");
+  if (words.end() - separator > 1 && separator[1] == command.front())
+    command.assign(separator + 1, words.end());
+}
+
 const Command kRun([](CLI::App& program) {
   CLI::App& command = add_command(
       program, "run", "Run an unmodified QEMU, with its guest's RAM paged by this host's daemon",
@@ -283,7 +303,14 @@ const Command kRun([](CLI::App& program) {
   add_memory_option(command, "--resident", options->resident_bytes,
                     "The host memory that it can always claim. It may lend some, or borrow more")
       ->required();
-  on_run(command, [options] { return run(*options); });
+  command
+      .add_option("--from", options->source,
+                  "The VM that the guest migrates from. Its limits and hot pages are kept")
+      ->type_name("NAME");
+  on_run(command, [options] {
+    restore_brackets(options->command);
+    return run(*options);
+  });
 });
 
 }  // namespace

@@ -8,10 +8,10 @@
 
 #include "attach/swap_disk.h"
 #include "attach/tell_user.h"
-#include "base/size.h"
 #include "daemon/process.h"
 #include "launch/arrival.h"
 #include "launch/client.h"
+#include "launch/emulator/domain_limits.h"
 #include "launch/environment.h"
 #include "launch/tuning.h"
 
@@ -20,7 +20,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kResidentVariable = "TIERSWAP_RESIDENT";
+// QEMU quotes this path if it cannot open it.
+constexpr const char* kFileOfLibrary =
+    "/tierswap: QEMU has not loaded libtierswap-preload.so, and would run unpaged. It must be "
+    "dynamically linked, not setuid, and allowed to map that library";
+constexpr const char* kQemuOfRhel = "/usr/libexec/qemu-kvm";
 
 // A trial cluster has no default folder, so the one that a domain's disk names may stand in.
 fs::path socket_folder(const std::vector<SwapDisk>& disks) {
@@ -44,35 +48,46 @@ Result<> check_admitted(const SwapDisk& disk, const fs::path& folder) {
 
 // A guest that boots keeps the VM that its XML names, if that is on this host. One that arrives
 // with pages swapped out never does: only a new VM can tell whether all of them were copied.
-Result<> provide(SwapDisk& disk, bool is_incoming, const fs::path& folder) {
+Result<> provide(SwapDisk& disk, const QemuCommand& command, const pb::VmLimits& limits,
+                 const fs::path& folder) {
+  const bool is_incoming = command.is_incoming();
+  pb::GuestStart start = command.start();
+  start.mutable_limits()->set_quota_bytes(disk.quota_bytes);
+  if (limits.has_swap_rate_bytes())
+    start.mutable_limits()->set_swap_rate_bytes(limits.swap_rate_bytes());
   // Until a daemon serves, its VMs' sockets are missing or dead.
   std::ignore = await_host(folder);
-  if (is_incoming || !attach::is_swap_disk(disk.socket)) {
-    const Result<Vm> vm = ask_host({folder}, {disk.vm, disk.size_bytes, disk.quota_bytes,
-                                              is_incoming ? Use::incoming_disk : Use::disk});
+  const bool is_its_own = !is_incoming && attach::is_swap_disk(disk.socket);
+  if (!is_its_own) {
+    const Result<Vm> vm = ask_host(
+        {folder}, {disk.vm, disk.size_bytes, is_incoming ? Use::incoming_disk : Use::disk, start});
     if (!vm) return fail(vm);
     disk.socket = vm->socket;
   }
   // An incoming disk is new, so nobody else has it. Its first client must be QEMU.
   const Result<> held = attach::hold_swap_disk(disk.socket);
+  if (held && is_its_own) {
+    // Release 0.1.0 refuses this, which matters only if there is a limit to set.
+    const Result<Vm> noted = ask_host({folder}, {disk.vm, 0, Use::own_disk, start});
+    if (!noted && limits.has_swap_rate_bytes()) return fail(noted);
+  }
   return held && !is_incoming ? check_admitted(disk, folder) : held;
 }
 
 // Returns the memory socket.
-Result<std::string> page_ram(const QemuCommand& command, const std::string& guest,
+Result<std::string> page_ram(QemuCommand& command, const pb::VmLimits& limits,
                              const fs::path& folder) {
+  const std::optional<std::string> guest = command.guest_name();
+  if (!guest) return fail(Code::invalid, "the guest needs a -name, after which its VM is named");
   if (const Result<> safe = command.check_pageable(); !safe) return fail(safe);
-  const char* setting = std::getenv(kResidentVariable);
-  const Result<uint64_t> resident = setting == nullptr ? 0 : parse_memory_size(setting);
-  if (!resident) {
-    return fail(Code::invalid, fmt::format("{}: {}", kResidentVariable, resident.error().message));
-  }
-  Result<Vm> vm = ask_host({folder}, {vm_name_for(guest), command.ram_bytes(), *resident,
-                                      command.is_incoming() ? Use::incoming_ram : Use::ram});
+  pb::GuestStart start = command.start();
+  *start.mutable_limits() = limits;
+  Result<Vm> vm = ask_host({folder}, {vm_name_for(*guest), command.ram_bytes(),
+                                      command.is_incoming() ? Use::incoming_ram : Use::ram, start});
   if (!vm) return fail(vm);
-  const uint64_t resident_bytes = vm->resident_bytes;
   const std::string socket = vm->socket;
-  const Result<> prepared = prepare_environment(command, std::move(*vm), resident_bytes);
+  const Result<> prepared = prepare_environment(command, vm_name_for(*guest), std::move(*vm));
+  introduce_to_library(command, kFileOfLibrary);
   return prepared ? Result<std::string>(socket) : fail(prepared);
 }
 
@@ -80,18 +95,18 @@ Result<std::string> page_ram(const QemuCommand& command, const std::string& gues
 Result<> become_qemu(QemuCommand& command) {
   Result<std::vector<SwapDisk>> disks = command.swap_disks();
   if (!disks) return fail(disks);
+  const Result<pb::VmLimits> limits = limits_of_domain();
+  if (!limits) return fail(limits);
   const fs::path folder = socket_folder(*disks);
   for (SwapDisk& disk : *disks) {
-    if (const Result<> ready = provide(disk, command.is_incoming(), folder); !ready) return ready;
+    if (const Result<> ready = provide(disk, command, *limits, folder); !ready) return ready;
   }
   command.complete_swap_disks(*disks);
-  // There is no guest when libvirt only asks what QEMU can do.
-  const std::optional<std::string> guest = command.guest_name();
-  const bool is_paged = guest && (disks->empty() || std::getenv(kResidentVariable) != nullptr);
+  const bool is_paged = !command.has_no_guest() && (disks->empty() || limits->resident_bytes() > 0);
   std::vector<std::string> sockets;
   for (const SwapDisk& disk : *disks) sockets.push_back(disk.socket);
   if (is_paged) {
-    const Result<std::string> socket = page_ram(command, *guest, folder);
+    const Result<std::string> socket = page_ram(command, *limits, folder);
     if (!socket) return fail(socket);
     sockets.push_back(*socket);
   }
@@ -104,7 +119,10 @@ Result<> become_qemu(QemuCommand& command) {
     if (const Result<> refused = is_paged ? Result<>() : refuse_post_copy(); !refused)
       return refused;
   }
-  return exec_program(std::move(words));
+  const Result<> failure = exec_program(words);
+  words.front() = kQemuOfRhel;
+  std::ignore = exec_program(std::move(words));
+  return failure;
 }
 
 // libvirt quotes the message of an emulator that has ended only if it had connected by then.

@@ -1,0 +1,42 @@
+// The messages of a host's launch socket, as bytes. See launch/protocol.h for what they mean.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+
+#include "io/linux/fd.h"
+
+namespace tierswap::launch {
+
+// What the VM is for. A swap disk gets a new, transient VM, unless the guest has its own here.
+enum class Use : uint8_t { ram, disk, incoming_disk, incoming_ram, own_disk, plugged_ram };
+
+// Both directions use this layout. The text is a VM's name, a socket's path or an error. After
+// a name and its NUL come the length of a GuestStart, in one byte, and that message. Release 0.1.0
+// neither sends nor reads those.
+struct Message {
+  static constexpr std::array<char, 8> kMagic{'t', 's', 'w', 'p', 'r', 'u', 'n', '2'};
+
+  std::array<char, 8> magic = kMagic;  // It ends in the version.
+  uint64_t size_bytes = 0;
+  uint64_t limit_bytes = 0;  // A disk's quota, or the resident RAM.
+  Use use = Use::ram;
+  uint8_t code = 0;  // Zero for success, or else a Code.
+  std::array<char, 510> padded_text{};
+
+  std::string text() const { return {padded_text.begin(), std::ranges::find(padded_text, '\0')}; }
+};
+
+inline std::filesystem::path socket_in(const std::filesystem::path& folder) {
+  return folder / "launch";
+}
+
+// None of these blocks. The first leaves the reason for a failure in errno.
+Fd connect_to_launch_socket(const std::filesystem::path& folder);
+// A failure is left for the peer to notice, as a hang-up.
+void send(const Fd& socket, Message message, const std::string& text, int descriptor = -1);
+// For a socket that is readable. Without `descriptor`, the kernel closes any that were sent.
+Result<Message> receive(const Fd& socket, Fd* descriptor = nullptr);
+
+}  // namespace tierswap::launch

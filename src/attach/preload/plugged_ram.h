@@ -1,0 +1,35 @@
+// The blocks of memory that are plugged into a running guest. A VM's size is fixed, so each block
+// gets a transient VM of its own, which ends when it is unplugged. Any thread may call it.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <mutex>
+
+#include "attach/paged_memory.h"
+
+namespace tierswap::preload {
+
+class PluggedRam {
+ public:
+  // The blocks will lie within `room`, which is reserved. `sockets` is the host's socket folder.
+  PluggedRam(std::span<char> room, std::filesystem::path sockets, std::string guest)
+      : room_(room), sockets_(std::move(sockets)), guest_(std::move(guest)) {}
+
+  // For one thread at a time. QEMU stands still meanwhile, so it does not wait for a daemon.
+  Result<void*> plug(size_t bytes);
+  void unplug(const void* address);  // Does nothing unless a block begins there.
+  std::shared_ptr<PagedMemory> block_at(const void* address);  // Or the last one before it.
+
+ private:
+  char* find_room(size_t bytes);
+
+  const std::span<char> room_;
+  const std::filesystem::path sockets_;
+  const std::string guest_;
+  uint32_t plugged_ = 0;
+  std::mutex mutex_;  // For the rest.
+  std::map<const void*, std::shared_ptr<PagedMemory>> blocks_;
+};
+
+}  // namespace tierswap::preload

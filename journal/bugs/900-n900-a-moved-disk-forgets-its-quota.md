@@ -12,11 +12,11 @@ The quota came from the domain's XML, which `vm show --libvirt` had printed befo
 
 ## Fix
 
-None. One was built and undone. Until there is another, print the XML again after a `vm set`.
+A migration's target asks the source's daemon, and each proves that it knows the domain's UUID ([531](../531-what-follows-a-guest.md)). A domain that boots on another host goes by its XML.
 
 ## Test
 
-`launch_test.TransientDiskTest` is expected to fail.
+`launch_test.TransientDiskTest`.
 
 ## Cost
 
@@ -25,7 +25,6 @@ None.
 ## What failed
 
 The host looked the quota up in etcd: that of the domain's transient VM on another host, or else that of the VM which the XML names. That let one host's key harm domains on others, which is worse than the old bug, so it was undone.
-A fix needs the quota from a source that the target can trust, such as the migration's own stream. That has not been tried.
 
 ## Attack
 

@@ -217,7 +217,7 @@ The states are those of release 0.1.0. [The known bugs](../../docs/known-bugs.md
 | [N897](897-n897-a-copy-on-another-machine-deletes-pool-pages.md) | A start on a copy of the disk, on another machine, deletes the pool pages of living guests | Fixed |
 | [N898](898-n898-an-old-copy-takes-a-resting-guests-claim.md) | An old copy of the disk takes a resting guest's claim away | Fixed |
 | [N899](899-n899-a-shortage-of-memory-stops-a-guest.md) | A moment without memory stops a guest | Fixed |
-| [N900](900-n900-a-moved-disk-forgets-its-quota.md) | A domain's swap disk gets its old quota back on another host | Open |
+| [N900](900-n900-a-moved-disk-forgets-its-quota.md) | A domain's swap disk gets its old quota back on another host | Fixed |
 | [N901](901-n901-an-absent-node-has-the-last-third-record.md) | An absent node has the last third record | Fixed |
 | [N902](902-n902-a-new-guest-waits-for-etcd.md) | A new memory guest waits for etcd | Fixed |
 | [N903](903-n903-a-child-of-qemu-cannot-read-at-some-addresses.md) | A child of QEMU cannot read into some of its own memory | Fixed |

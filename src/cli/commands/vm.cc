@@ -3,6 +3,7 @@
 #include "attach/swap_disk.h"
 #include "base/size.h"
 #include "cli/command.h"
+#include "cli/commands/unpage_vm.h"
 #include "cli/commands/vm_list.h"
 #include "cli/commands/vm_map.h"
 #include "daemon/process.h"
@@ -93,8 +94,15 @@ void print_qemu_options(const pb::VmStatus& vm) {
       "reconnect-delay={},discard=unmap "
       "-device virtio-blk-pci,drive=tierswap,serial=tierswap,werror=stop,rerror=stop "
       "-blockdev {}\n",
-      vm.sockets().nbd(), attach::kHypervisorPrefix, vm.spec().name(),
+      attach::with_doubled_commas(vm.sockets().nbd()), attach::kHypervisorPrefix, vm.spec().name(),
       attach::kDiskReconnectSeconds, attach::blocker_option(vm.sockets().nbd()));
+}
+
+std::string as_xml(const std::string& text) {
+  std::string xml;
+  for (const char c : text)
+    xml += std::string_view("<>&'").contains(c) ? fmt::format("&#{:d};", c) : std::string(1, c);
+  return xml;
 }
 
 // Debian 12's libvirt can express neither the reconnection nor the blocker, so tierswap-qemu adds
@@ -115,7 +123,7 @@ void print_libvirt_devices(const pb::VmStatus& vm) {
   <serial>tierswap</serial>
 </disk>
 )",
-             (program_folder() / "tierswap-qemu").string(), name, vm.sockets().nbd());
+             as_xml(program_folder() / "tierswap-qemu"), name, as_xml(vm.sockets().nbd()));
 }
 
 Result<> describe(Admin& admin, const PlacedVm& vm, bool as_json) {
@@ -252,6 +260,9 @@ const Command kVm([](CLI::App& program) {
   setting.add_flag("--no-wait", options->no_wait,
                    "Return before the host has shrunk to a lower --resident");
   add_id_option(setting, options->id);
+
+  add_verb("unpage", "Give a running guest all of its pages back, and stop paging it", "vm0 ",
+           [](Admin& admin, const Options& given) { return unpage_vm(admin, given.vm.name); });
 
   CLI::App& removing =
       add_verb("rm", "Remove a VM, and all that it has swapped out", "vm0 ", remove);

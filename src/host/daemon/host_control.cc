@@ -8,6 +8,7 @@
 #include "advice/advice.h"
 #include "base/size.h"
 #include "daemon/files.h"
+#include "host/daemon/guest_records.h"
 #include "host/daemon/tuning.h"
 #include "registry/registry.h"
 #include "rpc/server.h"
@@ -153,20 +154,24 @@ Task<Result<pb::Reply>> HostControl::change_now(pb::Request request,
                                                 std::optional<RequestTime> sent) {
   const pb::HostStatus now = co_await status();
   if (const Result<> serving = check_serving(now); !serving) co_return fail(serving);
-  if (request.has_add_vm()) co_return co_await add_vm(request.add_vm(), now, sent);
+  if (request.has_add_vm())
+    co_return co_await add_vm(request.add_vm(), request.is_restart(), now, sent);
   if (request.has_set_vm()) co_return co_await set_vm(request.set_vm(), now, sent);
   co_return co_await remove_vm(request.remove_vm(), now, sent);
 }
 
-Task<Result<pb::Reply>> HostControl::add_vm(pb::VmSpec spec, pb::HostStatus now,
+Task<Result<pb::Reply>> HostControl::add_vm(pb::VmSpec spec, bool is_restart, pb::HostStatus now,
                                             std::optional<RequestTime> sent) {
   if (locate(now, spec.name())) {
     co_return fail(Code::conflict,
                    fmt::format("a VM named {} already exists; choose another name", spec.name()));
   }
   if (const Result<> in_order = take_turn(spec.name(), sent); !in_order) co_return fail(in_order);
-  if (const Result<> open = co_await registration_.check_admits_vms(); !open) co_return fail(open);
-  if (const Result<> works = check_disk_works(now); !works) co_return fail(works);
+  if (!is_restart) {
+    if (const Result<> open = co_await registration_.check_admits_vms(); !open)
+      co_return fail(open);
+    if (const Result<> works = check_disk_works(now); !works) co_return fail(works);
+  }
   if (const Result<> room = check_room_for_clients(now); !room) co_return fail(room);
   const auto paths = co_await shard_.add_vm(std::move(spec));
   if (!paths) co_return fail(paths);
@@ -196,6 +201,11 @@ Task<Result<pb::Reply>> HostControl::set_vm(pb::VmLimits limits, pb::HostStatus 
                                             std::optional<RequestTime> sent) {
   const Result<pb::VmStatus> found = locate(now, limits.name(), limits.id());
   if (!found) co_return fail(found);
+  if (limits.unpage()) {
+    limits.set_resident_bytes(found->spec().size_bytes());
+    limits.set_minimum_bytes(limits.resident_bytes());
+    limits.set_maximum_bytes(limits.resident_bytes());
+  }
   if (const uint64_t rate = limits.swap_rate_bytes();
       rate != 0 && (rate < kMinSwapRateBytes || rate > kMaxSwapRateBytes)) {
     co_return fail(Code::invalid,
@@ -203,9 +213,11 @@ Task<Result<pb::Reply>> HostControl::set_vm(pb::VmLimits limits, pb::HostStatus 
                                format_size(kMinSwapRateBytes), format_size(kMaxSwapRateBytes)));
   }
   if (const Result<> in_order = take_turn(limits.name(), sent); !in_order) co_return fail(in_order);
+  const pb::VmLimits changes = limits;
   if (limits.quota_bytes() == 0) limits.set_quota_bytes(found->spec().quota_bytes());
   const Result<> set = co_await shard_.set_vm(std::move(limits));
   if (!set) co_return fail(set);
+  GuestRecords(config_.socket_folder()).note_changes(changes);
   co_return pb::Reply();
 }
 

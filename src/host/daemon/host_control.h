@@ -53,7 +53,7 @@ class HostControl {
   Task<pb::Reply> map_vm(std::string name);
   Task<pb::Reply> override_start(pb::StartOverride order);
   Task<Result<pb::Reply>> change_now(pb::Request request, std::optional<RequestTime> sent);
-  Task<Result<pb::Reply>> add_vm(pb::VmSpec spec, pb::HostStatus now,
+  Task<Result<pb::Reply>> add_vm(pb::VmSpec spec, bool is_restart, pb::HostStatus now,
                                  std::optional<RequestTime> sent);
   Task<Result<pb::Reply>> remove_vm(pb::RemoveVm request, pb::HostStatus now,
                                     std::optional<RequestTime> sent);

@@ -56,9 +56,11 @@ Task<HealthReport> report_health(const LinuxLoop& loop, const ShardThread& shard
   co_return health_report(co_await control.status(), each_vm, std::move(metrics));
 }
 
-Task<pb::Reply> answer(KeyUpdater& keys, HostControl& control, std::string caller,
-                       pb::Request request) {
+Task<pb::Reply> answer(const HostConfig& config, ShardThread& shard, KeyUpdater& keys,
+                       HostControl& control, std::string caller, pb::Request request) {
   if (std::optional<pb::Reply> reply = keys.answer(caller, request)) co_return std::move(*reply);
+  if (request.has_handover() && caller.starts_with("host/"))
+    co_return co_await hand_over(config, control, shard, std::move(caller), request.handover());
   co_return co_await control.handle(std::move(caller), std::move(request));
 }
 
@@ -104,7 +106,9 @@ Result<> run_host(const HostConfig& config, const std::filesystem::path& config_
       loop, config.tls, {.accept_http = std::bind_front(&HttpsServer::accept, &api_server)});
   if (!network) return fail(network);
   api.poll_loads_with([&] { return poll_loads(loop, **network, **etcd); });
-  Server server(loop, **network, std::bind_front(answer, std::ref(keys), std::ref(control)));
+  Server server(loop, **network,
+                std::bind_front(answer, std::cref(config), std::ref(shard), std::ref(keys),
+                                std::ref(control)));
   if (Result<> listening = server.listen(config.listen); !listening) return listening;
   const auto metrics_server = MetricsServer::open(loop, config.metrics, [&] {
     return report_health(loop, shard, control, keys, config.vm_metrics);
@@ -112,7 +116,8 @@ Result<> run_host(const HostConfig& config, const std::filesystem::path& config_
   if (!metrics_server) return fail(metrics_server);
   auto launch_socket = listen_for_launches(loop, config.socket_folder(), *guests);
   if (!launch_socket) return fail(launch_socket);
-  const LaunchServer launch_server(loop, config, control, *guests, std::move(*launch_socket));
+  const LaunchServer launch_server(loop, **network, **etcd, config, control, *guests,
+                                   std::move(*launch_socket));
 
   shard.start(shard_options(config, *secret, machine));
   Scope background;

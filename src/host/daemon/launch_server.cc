@@ -4,9 +4,13 @@
 #include <fmt/core.h>
 #include <sys/socket.h>
 
+#include <fstream>
+
 #include "attach/copy_guard.h"
 #include "base/deferred.h"
 #include "host/daemon/tuning.h"
+#include "host/pager/hot_pages.h"
+#include "launch/qemu_command.h"
 
 namespace tierswap {
 
@@ -21,13 +25,17 @@ Result<std::unique_ptr<UnixListener>> listen_for_launches(LinuxLoop& loop,
   return listener;
 }
 
-LaunchServer::LaunchServer(LinuxLoop& loop, const HostConfig& config, HostControl& control,
-                           HypervisorGroup guests, std::unique_ptr<UnixListener> listener)
+LaunchServer::LaunchServer(LinuxLoop& loop, Network& network, KeyValue& etcd,
+                           const HostConfig& config, HostControl& control, HypervisorGroup guests,
+                           std::unique_ptr<UnixListener> listener)
     : loop_(loop),
+      network_(network),
+      etcd_(etcd),
       config_(config),
       control_(control),
       guests_(guests),
       transient_vms_(loop, config, control),
+      settings_(loop, config, control),
       listener_(std::move(listener)) {
   for (int i = 0; i < tuning::kConcurrentLaunches; ++i) tasks_.spawn(serve_clients());
 }
@@ -35,8 +43,7 @@ LaunchServer::LaunchServer(LinuxLoop& loop, const HostConfig& config, HostContro
 Task<> LaunchServer::serve_clients() {
   for (;;) {
     const Fd socket = co_await listener_->accept();
-    const Result<launch::Request> request = co_await receive(socket);
-    launch::send_answer(socket, request ? co_await answer(*request) : fail(request));
+    launch::send_answer(socket, co_await answer(socket));
   }
 }
 
@@ -49,46 +56,111 @@ Task<Result<launch::Request>> LaunchServer::receive(const Fd& socket) {
   co_return launch::receive_request(socket);
 }
 
-Task<Result<launch::Vm>> LaunchServer::answer(launch::Request request) {
-  if (request.size_bytes > kMaxVmBytes)
+Task<Result<launch::Vm>> LaunchServer::answer(const Fd& socket) {
+  const std::optional<ClientProcess> launcher = ClientProcess::of(socket);
+  if (!launcher) co_return fail(Code::unreachable, "the process that connected has exited");
+  const Result<launch::Request> request = co_await receive(socket);
+  if (!request) co_return fail(request);
+  if (request->size_bytes > kMaxVmBytes)
     co_return fail(Code::invalid, "a guest may have 8 TiB at most");
-  const bool is_ram = request.use == launch::Use::ram || request.use == launch::Use::incoming_ram;
-  co_return co_await (is_ram ? provide_ram(request) : provide_disk(request));
+  if (request->use == launch::Use::own_disk) co_return co_await note_own_disk(*request);
+  if (request->use == launch::Use::plugged_ram)
+    co_return co_await provide_plugged_ram(*request, *launcher);
+  SourceSearch source(loop_, network_, etcd_, config_.id, request->name, request->start);
+  if (is_ram(request->use)) co_return co_await provide_ram(*request, *launcher, source);
+  co_return co_await provide_disk(*request, *launcher, source);
 }
 
-Task<Result<launch::Vm>> LaunchServer::provide_disk(launch::Request request) {
-  const Result<pb::VmSockets> sockets =
-      co_await transient_vms_.admit(request.name, request.size_bytes, request.limit_bytes);
+Task<Result<launch::Vm>> LaunchServer::provide_disk(launch::Request request, ClientProcess launcher,
+                                                    SourceSearch& source) {
+  if (const Result<> plain = check_vm_name(request.name); !plain) co_return fail(plain);
+  std::optional<pb::GuestRecord> former;
+  if (request.use == launch::Use::incoming_disk) former = co_await source.find_record();
+  const pb::VmLimits limits = limits_for_disk(request.start, former);
+  const TransientVms::Guest guest{request.name, request.size_bytes, limits.quota_bytes(),
+                                  former.has_value(), launcher};
+  const Result<pb::VmStatus> vm = co_await admit(guest);
+  if (!vm) co_return fail(vm);
+  Result<> ready = co_await settings_.apply(vm->spec(), request.start, limits);
+  if (ready && request.use == launch::Use::incoming_disk)
+    ready = add_guard(vm->sockets().nbd(), attach::CopyState::awaited);
+  if (!ready) co_return fail(ready);
+  co_return launch::Vm{vm->sockets().nbd(), request.size_bytes};
+}
+
+Task<Result<launch::Vm>> LaunchServer::provide_ram(launch::Request request, ClientProcess launcher,
+                                                   SourceSearch& source) {
+  Result<pb::VmStatus> vm = co_await find(request.name);
+  if (!vm && (!failed_with(vm, Code::not_found) || request.size_bytes == 0)) co_return fail(vm);
+  if (const Result<> plain = check_vm_name(guest_name_of(request.name)); !plain)
+    co_return fail(plain);
+  const pb::GuestStart& start = request.start;
+  std::optional<pb::GuestRecord> former;
+  if (request.use == launch::Use::incoming_ram) former = co_await source.find_record();
+  const bool runs_elsewhere = former.has_value();
+  if (!former && start.resumes()) former = settings_.recall(request.name, start.uuid());
+  const uint64_t ram_bytes = request.size_bytes > 0 ? request.size_bytes : vm->spec().size_bytes();
+  if (former && request.size_bytes > 0) scale_to(ram_bytes, *former);
+  const Result<pb::VmLimits> limits = limits_for_ram(start, former, ram_bytes, config_.overcommit);
+  if (!limits) co_return fail(limits);
+
+  // A VM that an operator has added keeps its quota.
+  const TransientVms::Guest guest{request.name, ram_bytes, limits->quota_bytes(), runs_elsewhere,
+                                  launcher};
+  if (!vm) vm = co_await admit(guest);
+  if (!vm) co_return fail(vm);
+  Result<> ready;
+  // A second guest is refused as it attaches, and must leave the first one's limits alone.
+  if (!may_have_guest(*vm)) {
+    ready = co_await settings_.apply(vm->spec(), start, *limits, ram_bytes);
+    const Bytes hot =
+        co_await source.hot_pages(std::min(limits->resident_bytes(), ram_bytes) / kPageSize);
+    std::ofstream(hot_pages_path(vm->sockets().memory()), std::ios::binary) << hot;
+  }
+  if (ready && request.use == launch::Use::incoming_ram)
+    ready = add_guard(vm->sockets().memory(), attach::CopyState::complete);
+  if (!ready) co_return fail(ready);
+  co_return launch::Vm{vm->sockets().memory(), vm->spec().size_bytes(), limits->resident_bytes(),
+                       Fd(::open("/dev/userfaultfd", O_RDWR | O_CLOEXEC))};
+}
+
+// The name is the guest's, a dot and the block's.
+Task<Result<launch::Vm>> LaunchServer::provide_plugged_ram(launch::Request request,
+                                                           ClientProcess hypervisor) {
+  const std::string owner = request.name.substr(0, request.name.rfind('.'));
+  if (const Result<> plain = check_vm_name(owner); !plain) co_return fail(plain);
+  std::optional<pb::GuestRecord> record = GuestRecords(config_.socket_folder()).read(owner);
+  if (record) scale_to(request.size_bytes, *record);
+  const Result<pb::VmLimits> limits =
+      limits_for_ram({}, record, request.size_bytes, config_.overcommit);
+  if (!limits) co_return fail(limits);
+  const TransientVms::Guest block{launch::vm_name_for(request.name), request.size_bytes,
+                                  limits->quota_bytes(), false, hypervisor};
+  const Result<pb::VmStatus> vm = co_await admit(block);
+  if (!vm) co_return fail(vm);
+  const Result<> ready =
+      co_await settings_.apply(vm->spec(), pb::GuestStart(), *limits, request.size_bytes);
+  if (!ready) co_return fail(ready);
+  co_return launch::Vm{vm->sockets().memory(), request.size_bytes, limits->resident_bytes()};
+}
+
+// Its guest is about to boot with it, and holds it already.
+Task<Result<launch::Vm>> LaunchServer::note_own_disk(launch::Request request) {
+  const Result<pb::VmStatus> lasting = co_await find(request.name);
+  if (!lasting) co_return fail(lasting);
+  const Result<> ready =
+      co_await settings_.apply(lasting->spec(), request.start, request.start.limits());
+  if (!ready) co_return fail(ready);
+  co_return launch::Vm{lasting->sockets().nbd()};
+}
+
+Task<Result<pb::VmStatus>> LaunchServer::admit(TransientVms::Guest guest) {
+  const Result<pb::VmSockets> sockets = co_await transient_vms_.admit(guest);
   if (!sockets) co_return fail(sockets);
-  if (request.use == launch::Use::incoming_disk) {
-    if (const Result<> guarded = add_guard(sockets->nbd(), attach::CopyState::awaited); !guarded)
-      co_return fail(guarded);
-  }
-  co_return launch::Vm{sockets->nbd(), request.size_bytes};
-}
-
-Task<Result<launch::Vm>> LaunchServer::provide_ram(launch::Request request) {
-  const uint64_t ram_bytes = request.size_bytes;
-  const auto share = static_cast<uint64_t>(static_cast<double>(ram_bytes) / config_.overcommit);
-  const uint64_t resident_bytes =
-      (request.limit_bytes > 0 ? request.limit_bytes : share) / kPageSize * kPageSize;
-  Result<launch::Vm> vm = co_await find(request.name);
-  if (failed_with(vm, Code::not_found) && ram_bytes > 0) {
-    const uint64_t swapped_bytes = ram_bytes - std::min(ram_bytes, resident_bytes);
-    const uint64_t spare_bytes = ram_bytes / tuning::kTransientSpareQuotaDivisor;
-    const Result<pb::VmSockets> sockets = co_await transient_vms_.admit(
-        request.name, ram_bytes,
-        std::min(ram_bytes, round_up(swapped_bytes + spare_bytes, kPageSize)));
-    if (!sockets) co_return fail(sockets);
-    vm = launch::Vm{sockets->memory(), ram_bytes};
-  }
-  if (!vm) co_return vm;
-  if (request.use == launch::Use::incoming_ram) {
-    if (const Result<> guarded = add_guard(vm->socket, attach::CopyState::complete); !guarded)
-      co_return fail(guarded);
-  }
-  vm->resident_bytes = resident_bytes;
-  vm->userfaultfd_device = Fd(::open("/dev/userfaultfd", O_RDWR | O_CLOEXEC));
+  pb::VmStatus vm;
+  vm.mutable_spec()->set_name(transient_vms_.name_for(guest.name));
+  vm.mutable_spec()->set_size_bytes(guest.size_bytes);
+  *vm.mutable_sockets() = *sockets;
   co_return vm;
 }
 
@@ -97,7 +169,7 @@ Result<> LaunchServer::add_guard(const std::string& socket, attach::CopyState st
   return guests_.share(attach::guard_path(socket), std::filesystem::perms::group_read);
 }
 
-Task<Result<launch::Vm>> LaunchServer::find(std::string name) {
+Task<Result<pb::VmStatus>> LaunchServer::find(std::string name) {
   const pb::HostStatus now = co_await control_.status();
   if (!now.shard().serving())
     co_return fail(Code::unreachable, "it is waiting for " + now.shard().waiting_for());
@@ -106,8 +178,7 @@ Task<Result<launch::Vm>> LaunchServer::find(std::string name) {
     if (const Result<> there = co_await control_.check_disk(); !there) co_return fail(there);
   }
   for (const pb::VmStatus& vm : now.shard().vms()) {
-    if (vm.spec().name() != name) continue;
-    co_return launch::Vm{vm.sockets().memory(), vm.spec().size_bytes()};
+    if (vm.spec().name() == name) co_return vm;
   }
   co_return fail(Code::not_found,
                  fmt::format("this machine's host has no VM named {}; add it with `tierswap "

@@ -3,6 +3,8 @@
 #pragma once
 
 #include "attach/copy_guard.h"
+#include "host/daemon/guest_settings.h"
+#include "host/daemon/handover.h"
 #include "host/daemon/transient_vms.h"
 #include "io/linux/unix_listener.h"
 #include "launch/protocol.h"
@@ -16,23 +18,32 @@ Result<std::unique_ptr<UnixListener>> listen_for_launches(LinuxLoop& loop,
 
 class LaunchServer {
  public:
-  LaunchServer(LinuxLoop& loop, const HostConfig& config, HostControl& control,
-               HypervisorGroup guests, std::unique_ptr<UnixListener> listener);
+  LaunchServer(LinuxLoop& loop, Network& network, KeyValue& etcd, const HostConfig& config,
+               HostControl& control, HypervisorGroup guests,
+               std::unique_ptr<UnixListener> listener);
 
  private:
   Task<> serve_clients();
   Task<Result<launch::Request>> receive(const Fd& socket);
-  Task<Result<launch::Vm>> answer(launch::Request request);
-  Task<Result<launch::Vm>> provide_ram(launch::Request request);
-  Task<Result<launch::Vm>> provide_disk(launch::Request request);
+  Task<Result<launch::Vm>> answer(const Fd& socket);
+  Task<Result<launch::Vm>> provide_ram(launch::Request request, ClientProcess launcher,
+                                       SourceSearch& source);
+  Task<Result<launch::Vm>> provide_disk(launch::Request request, ClientProcess launcher,
+                                        SourceSearch& source);
+  Task<Result<launch::Vm>> provide_plugged_ram(launch::Request request, ClientProcess hypervisor);
+  Task<Result<launch::Vm>> note_own_disk(launch::Request request);
+  Task<Result<pb::VmStatus>> admit(TransientVms::Guest guest);
   Result<> add_guard(const std::string& socket, attach::CopyState state) const;
-  Task<Result<launch::Vm>> find(std::string name);
+  Task<Result<pb::VmStatus>> find(std::string name);
 
   LinuxLoop& loop_;
+  Network& network_;
+  KeyValue& etcd_;
   const HostConfig& config_;
   HostControl& control_;
   HypervisorGroup guests_;
   TransientVms transient_vms_;
+  GuestSettings settings_;
   std::unique_ptr<UnixListener> listener_;
   Scope tasks_;
 };

@@ -27,12 +27,27 @@ constexpr int kConcurrentAdmissions = 12;
 constexpr Duration kLaunchRequestTimeout = 1s;
 
 // How often a host that has transient VMs looks for those whose guests have ended, and how long it
-// keeps one whose guest has never attached.
+// keeps one whose guest has never attached, unless it sees the launcher end.
 constexpr Duration kTransientVmPollInterval = 1s;
 constexpr Duration kTransientVmStartTimeout = 60s;
 // A transient VM's quota is what must be swapped out, and its RAM divided by this besides. The
 // pager needs some for the pages that it is evicting.
 constexpr uint64_t kTransientSpareQuotaDivisor = 16;
+
+// A guest that starts so soon after its VM was removed is restarting, as on a revert to a snapshot.
+constexpr Duration kTransientVmReturnTime = 30s;
+// A new guest's start fails once its VM could not be added for this long, which needs etcd. It
+// would otherwise hold up libvirt, and a scheduler that could try another host.
+constexpr Duration kTransientVmAdmissionTimeout = 30s;
+
+// How often the host looks whether a guest whose limits are pending has attached.
+constexpr Duration kPendingLimitsPollInterval = 200ms;
+// A guest that is restored on its host within this time after it was saved keeps its limits.
+constexpr Duration kGuestRecordLifetime = 7 * 24h;
+constexpr Duration kGuestRecordSweepInterval = 1h;
+// A guest that arrives waits this long for etcd and its source's daemon, which may be restarting.
+constexpr Duration kHandoverTimeout = 5s;
+constexpr RetryPolicy kHandoverRetry{.delay = 100ms};
 
 // The file descriptors that are set aside for the daemon's own files, timers and connections to
 // other nodes. Too few would let the VMs' clients use up the process's limit.

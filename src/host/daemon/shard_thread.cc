@@ -125,6 +125,7 @@ pb::ShardStatus ShardThread::status_on_shard() {
     vm.set_cut_off(sockets_.is_cut_off(name));
     vm.set_in_use(sockets_.user_of(name).has_value());
     if (!sockets_.check_open(name)) continue;
+    vm.set_is_paused(sockets_.has_paused_guest(name));
     vm.set_resident_limit_bytes(sockets_.memory(name).resident_limit_bytes());
     *vm.mutable_memory() = sockets_.memory(name).status();
   }
@@ -169,6 +170,15 @@ Task<Result<>> ShardThread::check_disk_on_shard() { co_return co_await shard_->c
 
 Future<Result<>> ShardThread::set_vm(pb::VmLimits limits) {
   return post_to_shard(set_vm_on_shard(std::move(limits)));
+}
+
+Future<Bytes> ShardThread::hot_pages(std::string vm, uint32_t count) {
+  return post_to_shard(hot_pages_on_shard(std::move(vm), count));
+}
+
+Task<Bytes> ShardThread::hot_pages_on_shard(std::string vm, uint32_t count) {
+  if (!sockets_.check_open(vm)) co_return Bytes();
+  co_return co_await sockets_.memory(vm).hot_pages(count);
 }
 
 Task<Result<pb::PageMap>> ShardThread::map_vm_on_shard(std::string name) {

@@ -37,6 +37,7 @@ class ShardThread {
   // `limits` always has a quota: the present one, if that is to stay.
   Future<Result<>> set_vm(pb::VmLimits limits);
   Future<Result<pb::PageMap>> map_vm(std::string name);
+  Future<Bytes> hot_pages(std::string vm, uint32_t count);
   Future<Result<>> override_start(pb::StartOverride order);
   void set_memory_cap(uint64_t bytes);
 
@@ -47,6 +48,7 @@ class ShardThread {
   pb::ShardStatus status_on_shard();
   Task<Result<>> override_start_on_shard(pb::StartOverride order);
   Task<Result<pb::PageMap>> map_vm_on_shard(std::string name);
+  Task<Bytes> hot_pages_on_shard(std::string vm, uint32_t count);
   Task<Result<pb::VmSockets>> add_vm_on_shard(pb::VmSpec spec);
   Task<Result<pb::VmRemoved>> remove_vm_on_shard(pb::RemoveVm request, uint64_t stored_bytes);
   Task<Result<>> confirm_removals_on_shard();

@@ -81,6 +81,7 @@ Result<> FaultThread::serve() {
     const bool writes = (flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0;
     faults[i] = {*page, writes ? Fault::Kind::write_hole : Fault::Kind::read_hole};
     if ((flags & UFFD_PAGEFAULT_FLAG_WP) != 0) faults[i].kind = Fault::Kind::write_protected;
+    faults[i].thread = static_cast<pid_t>(events[i].arg.pagefault.feat.ptid);
   }
   const auto thread = static_cast<pid_t>(events[0].arg.pagefault.feat.ptid);
   observer_.on_faults(std::span(faults).first(events.size()),

@@ -52,6 +52,13 @@ void LrfuSet::restore(PageNo page) {
   add(page, Need::read);
 }
 
+void LrfuSet::mark_cold(PageNo page) {
+  uncount(pages_[page].rank());
+  pages_[page] = {.state = State::scanned};
+  ++resident_by_key_[0];
+  blocks_[page / block_pages_].lowest_rank = 0;
+}
+
 void LrfuSet::add(PageNo page, Need need) {
   if (need != Need::prefetch || pages_[page].key() >= now_ - ticks(kRefaultTurnovers)) {
     count_use(pages_[page]);

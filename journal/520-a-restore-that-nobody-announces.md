@@ -24,6 +24,9 @@ They fail in three ways:
 The heads stay in memory, so they need no format, no room and no repair. A node cannot check them, so its host ignores a forged one.
 In the model, each half of rule 13 is needed, and together they hold with three faulty nodes. We first counted silent nodes as unsure, and Spin showed that hearing every node was then redundant. It stays, since a wait is better than an order.
 
+An independent attack then found the first way again, with an old disk that two lagging witnesses of four called current. The model had missed it because we had searched this case with empty disks only.
+So with an external etcd, every start now hears its whole set. A majority, as before the ledger, would still miss a write that one witness and etcd had.
+
 ## Which order to name
 
 After a restore, nothing can show that etcd did not hold the only record of a drop. We looked for such a proof: the nodes' last reading of etcd, or a delay before the answer. Each leaves a window.
@@ -43,6 +46,6 @@ Restoring the tests of `OldDiskOnABranch` found them. Both need a rollback marke
 ## What it costs
 
 - A host that loses its drive in a general power cut needs `trust-catalog`. Its guests are gone by then.
-- With an external etcd, a host that has lost its drive waits for every pool node, or for its retirement.
+- With an external etcd, a host that has lost its drive waits for every pool node, or for its retirement. One that has rebooted waits for all its witnesses.
 - Each pool node lists the hosts' records once a second, as it did before the ledger.
 - Still open, as the second exception of the fault model: only etcd has a write, it goes back unannounced, and no pool node has read the root and run since.

@@ -97,6 +97,8 @@
 #define FENCE_ON_TWO 32
 #define RECOVERY_HEARS_ALL 33
 #define ORDER_FOR_AN_UNSURE_PAIR 34
+#define START_HEARS_THE_SET 35
+#define ORDER_AFTER_A_LOST_PAIR 36
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -398,6 +400,7 @@ inline judge() {
   if
   :: (ERA == 1 && IS_NEW_ERA && HAS(ORDER_AFTER_A_RESTORE)) ||
      ((ERA == 3 || IS_NEW_ERA) && is_old && UNSURE >= 2 && HAS(ORDER_FOR_AN_UNSURE_PAIR)) ||
+     ((ERA == 3 || IS_NEW_ERA) && !is_old && LOST_WITNESSES >= 2 && HAS(ORDER_AFTER_A_LOST_PAIR)) ||
      (!is_old && HAS_LOST_A_MAJORITY && HAS(ORDER_AFTER_A_LOST_MAJORITY)) ||
      (LOST_WITNESSES + IS_NEW_ERA >= 3 && HAS(ORDER_AFTER_THREE_LOSSES)) ||
      (HAS_LATER_WRITES && !me.top.is_open_ended && HAS(ORDER_FOR_OTHER_LAST_WRITES)) ||
@@ -511,6 +514,7 @@ end:
        COPY_DISK(disk, copy); take_epoch())
   STEP(me.phase == reading && HAS_HEARD_ENOUGH && me.era == era &&
        OBEYS(RECOVERY_HEARS_ALL, ERA != 3 || !IS_BEHIND || HAS_HEARD(ALL)) &&
+       OBEYS(START_HEARS_THE_SET, ERA != 3 || IS_BEHIND || HAS_HEARD(me.set.nodes)) &&
        OBEYS(FENCE_ON_TWO, NODES == 0 || SIZE(me.heard) >= 2), judge())
   STEP(me.phase == publishing && OWNS_ROOT && OBEYS(CATALOG_BEFORE_SERVING, NODES == 0 || SIZE(me.has_catalog) >= 2),
        write_root(); me.phase = serving)

@@ -58,7 +58,7 @@ Offer offer_at(const Verdict& verdict, bool is_blank) {
           "config instead. Otherwise nothing is lost."};
     case Obstacle::lost_witnesses:
       return {
-          "an operator: most of the pool nodes that could confirm its disk have left, or have "
+          "an operator: too many pool nodes that could confirm its disk have left, or have "
           "lost their own",
           pb::TRUST_DISK, kCostOfTrust};
     case Obstacle::other_last_writes:

@@ -135,7 +135,9 @@ std::optional<std::vector<PoolNodeId>> awaited_nodes(const Evidence& evidence,
   const size_t members = evidence.members.size();
   const size_t answered = members - found.silent_members.size();
   if (found.is_root_current && !is_restored) {
-    const bool is_enough = found.vouching + found.majority() > found.witnesses && answered >= 2;
+    // An external etcd may have forgotten that it stood in for a majority.
+    const bool is_enough = !evidence.has_external_etcd &&
+                           found.vouching + found.majority() > found.witnesses && answered >= 2;
     if (is_enough || found.silent_witnesses.empty()) return {};
     return found.silent_witnesses;
   }
@@ -267,13 +269,14 @@ Verdict judge(const Evidence& evidence) {
   }
 
   const bool has_pool = evidence.has_pool || found.is_known_to_pool;
+  // A supervisor cannot tell a cold start from one on old disks.
+  const bool may_have_gone_back =
+      evidence.has_external_etcd || !is_of_era(evidence.etcd->record.roll_call(), era);
   const bool has_lost_majority = found.lost >= found.majority();
   if (verdict.action != Action::reboot && has_pool) {
     verdict.doubt =
         verdict.is_mixed ? Verdict::Doubt::mixed : doubt_about_catalog(found, is_restored);
-    // A supervisor cannot tell a cold start from one on old disks.
-    const bool distrusts_root = is_old && (evidence.has_external_etcd ||
-                                           !is_of_era(evidence.etcd->record.roll_call(), era));
+    const bool distrusts_root = is_old && may_have_gone_back;
     const bool has_doubt = verdict.doubt != Verdict::Doubt::none;
     if ((has_doubt || distrusts_root) && !found.silent_members.empty() && !is_trusted) {
       verdict.obstacle = Obstacle::pool;
@@ -303,7 +306,8 @@ Verdict judge(const Evidence& evidence) {
       evidence.overruled.contains(Obstacle::restore) ||
       is_blocked_by(Obstacle::maybe_not_new,
                     is_restored && !has_pool && evidence.members.size() < 2) ||
-      is_blocked_by(Obstacle::lost_witnesses, has_lost_majority))
+      is_blocked_by(Obstacle::lost_witnesses,
+                    has_lost_majority || (may_have_gone_back && found.lost >= 2)))
     return verdict;
   is_blocked_by(Obstacle::other_last_writes, is_behind && ((has_later_writes && !is_open_ended) ||
                                                            (disk.has_drops && is_catalog_unsure)));

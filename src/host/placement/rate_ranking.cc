@@ -16,6 +16,9 @@ constexpr float kMemorySeconds = 4;
 // A VM starts as if it had had this many faults at the shard's rate. Otherwise, of guests that
 // have only filled their memory so far, the first to start would lose all its pages to the pool.
 constexpr float kPriorCost = 8;
+// Spread over a small VM's few pages, that would keep them warm for ever. So the rate also falls
+// with the square of the time for which the VM has been idle, and has halved after this long.
+constexpr Duration kIdleTime = 8s;
 constexpr uint32_t kMinBytes = 256;  // Keeping track of a page takes room too.
 
 // A promotion costs a write, so a page must first show that it lasts: three reads, each within this
@@ -40,6 +43,8 @@ void RateRanking::on_swap_out(Heat& heat, Change change, Time now) {
   advance(now);
   const auto history = std::bit_cast<History>(heat);
   if (history.was_read()) count_outcome(change);
+  if (history.event() == Event::written && change == Change::dirty)
+    charge(history, kWastedDemotionCost);
   const bool soon = ticks_between(history.tick, tick_) <= kStreakTicks / 2;
   record(heat, Event::written, soon ? history.streak : 0);
 }
@@ -86,6 +91,8 @@ void RateRanking::charge(History history, float cost) {
 
 void RateRanking::record(Heat& heat, Event event, uint32_t streak) {
   const auto history = std::bit_cast<History>(std::exchange(heat, {}));
+  last_event_ = vm_.updated;
+  activity_ = 1;
   if (history.event() != Event::none) {
     risks_[history.last_event].remove(history.tick);
     --vm_.pages;
@@ -105,6 +112,8 @@ void RateRanking::advance(Time now) {
   vm_.advance(now);
   shard_.advance(now);
   rate_ = (vm_.cost + kPriorCost) / (vm_.page_seconds + kPriorCost / shard_.per_page());
+  const auto idle = static_cast<float>(seconds(now - last_event_) / seconds(kIdleTime));
+  activity_ = 1 / (1 + idle * idle);
   for (AgeRisks& risks : risks_) risks.advance(tick, cost_in_tick_, vm_.pages);
   cost_in_tick_ = 0;
 }
@@ -116,7 +125,7 @@ float RateRanking::warmth(Heat heat, uint32_t bytes, Time now) {
 }
 
 float RateRanking::rate_of(History history) const {
-  return rate_ * risks_[history.last_event].risk(history.tick);
+  return activity_ * rate_ * risks_[history.last_event].risk(history.tick);
 }
 
 // The cleaner drops swap-cache copies first, at no cost, so there is no reason to drop one earlier.

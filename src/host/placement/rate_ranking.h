@@ -60,9 +60,11 @@ class RateRanking final : public Ranking {
 
   SwapInRate& shard_;
   SwapInRate vm_;
+  Time last_event_;
   uint32_t tick_ = 0;
   float cost_in_tick_ = 0;
   float rate_ = 0;
+  float activity_ = 1;             // It falls towards 0 while the VM is idle.
   float changed_share_ = 0;        // Of the pages that came in lately, those then changed or freed.
   std::array<AgeRisks, 4> risks_;  // By the last event.
 };

@@ -62,6 +62,22 @@ TEST_F(RateRankingTest, FollowsAChangeOfPhaseWithinSeconds) {
   EXPECT_GT(second.warmth(now), first.warmth(now));
 }
 
+TEST_F(RateRankingTest, ASmallIdleVmsSmallestPageBecomesColderThanABusyVmsLargest) {
+  RateRanking small(shard);
+  std::array<Heat, 100> pages{};
+  for (Heat& page : pages) small.on_swap_out(page, Change::dirty, now);
+  for_a_while(90s, 20ms, [&] { first.cycle(Need::read, now); });
+  EXPECT_LT(small.warmth(pages[0], 256, now), first.warmth(now));
+}
+
+TEST_F(RateRankingTest, ADiskThatIsOnlyOverwrittenIsWarmerThanOneThatIsSeldomRead) {
+  for_a_while(20s, 1s, [&] {
+    for (Heat& page : first.heat) first.ranking.on_swap_out(page, Change::dirty, now);
+    second.cycle(Need::read, now);
+  });
+  EXPECT_GT(first.warmth(now), second.warmth(now));
+}
+
 TEST_F(RateRankingTest, TellsOneVmsHotPagesFromItsColdOnes) {
   for_a_while(20s, 5ms, [&] { first.cycle(Need::read, now, 100); });
   EXPECT_GT(first.warmth(now, {0, 100}), 10 * first.warmth(now, {100, 900}));

@@ -13,10 +13,12 @@ constexpr uint32_t kMinBlocks = 32;
 // Victims come from this share of the resident pages. A smaller share means a longer search.
 constexpr uint32_t kResidentPerCandidate = 32;
 // A prefetched page is cheap to fetch again, so it is ranked as if it had been used this long ago.
-constexpr float kPrefetchAgeTurnovers = 0.5;
+constexpr float kPrefetchAgeTurnovers = 0.75;
 // But if it was last used this recently, the prefetch counts as a use. Otherwise an array that
 // would fit, and is read in order, could be evicted and prefetched without end.
 constexpr float kRefaultTurnovers = 2;
+// To keep such a page saves only a prefetch. That is worth its frame for at most this many misses.
+constexpr float kRefaultTurnoversOfMisses = 0.25;
 // Resident pages that are scanned for each that comes in. Each may cost a minor fault, which only a
 // saved miss repays. At less than one, pages could not all be scanned before they must leave.
 constexpr float kScansPerMiss = 2;
@@ -42,6 +44,10 @@ void LrfuSet::insert(PageNo page, Need need) {
   advance_clock();
   const uint32_t last_use = pages_[page].last_use;
   need == Need::prefetch ? half_life_.on_use(last_use) : half_life_.on_miss(last_use);
+  if (last_use != 0) {
+    const float weight = 2 / static_cast<float>(resident_ + 2);
+    missed_share_ = std::lerp(missed_share_, need == Need::prefetch ? 0.F : 1.F, weight);
+  }
   add(page, need);
 }
 
@@ -59,8 +65,13 @@ void LrfuSet::mark_cold(PageNo page) {
   blocks_[page / block_pages_].lowest_rank = 0;
 }
 
+bool LrfuSet::is_worth_keeping(Page prefetched) const {
+  const float idle = static_cast<float>(now_ - prefetched.last_use) / kTicksPerTurnover;
+  return idle <= kRefaultTurnovers && idle * missed_share_ <= kRefaultTurnoversOfMisses;
+}
+
 void LrfuSet::add(PageNo page, Need need) {
-  if (need != Need::prefetch || pages_[page].key() >= now_ - ticks(kRefaultTurnovers)) {
+  if (need != Need::prefetch || is_worth_keeping(pages_[page])) {
     count_use(pages_[page]);
   } else {
     pages_[page] = {.last_use = now_, .lead = -ticks(kPrefetchAgeTurnovers)};

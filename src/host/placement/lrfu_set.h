@@ -53,6 +53,7 @@ class LrfuSet final : public ResidentSet {
     uint32_t lowest_rank = UINT32_MAX;  // No resident page's is lower.
   };
 
+  bool is_worth_keeping(Page prefetched) const;
   void add(PageNo page, Need need);
   void advance_clock();
   void count_use(Page& page) const;
@@ -73,7 +74,8 @@ class LrfuSet final : public ResidentSet {
   uint32_t now_;
   HalfLife half_life_;
   uint32_t arrivals_in_tick_ = 0;
-  float scan_credit_ = 0;  // In resident pages.
+  float missed_share_ = 0.5;  // Of the pages that have lately come back.
+  float scan_credit_ = 0;     // In resident pages.
   uint32_t scan_block_ = 0;
   PageNo eviction_hand_ = 0;
   // So many resident pages rank at or below this key. Zero if they must be counted again.

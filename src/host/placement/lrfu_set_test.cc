@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <deque>
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -56,6 +59,28 @@ TEST(LrfuSet, EvictsThePageThatWasUsedLongestAgoAndANewcomerLast) {
   set.erase(2);
   for (const PageNo page : {1, 3, 0, 5}) EXPECT_EQ(set.evict(), page);
   EXPECT_EQ(set.evict(), std::nullopt);
+}
+
+TEST(LrfuSet, AmongManyMissesAPrefetchedPageLeavesBeforeOlderOnes) {
+  constexpr uint32_t kResident = 1024;
+  LrfuSet set(2 * kResident, kLru);
+  const auto scan_all = [&] {
+    for (int block = 0; block < 32; ++block) scan(set, [](PageNo) { return false; });
+  };
+  std::deque<PageNo> absent(kResident + 1);
+  std::iota(absent.begin(), absent.end(), 0);
+  std::ranges::shuffle(absent, std::minstd_rand());
+  for (uint32_t miss = 0; miss < 4 * kResident; ++miss) {
+    set.insert(absent.front(), Need::read);
+    absent.pop_front();
+    if (miss % 64 == 0) scan_all();
+    if (absent.empty()) absent.push_back(set.evict().value_or(0));
+  }
+  set.insert(absent.front(), Need::prefetch);
+  scan_all();
+  uint32_t before_it = 0;
+  while (set.evict() != absent.front()) ++before_it;
+  EXPECT_LT(before_it, kResident / 2);
 }
 
 TEST(LrfuSet, KeepsItsPagesWhenItsClockRunsOut) {

@@ -10,7 +10,7 @@ constexpr uint32_t kRegionPages = 64;
 // A region is in use once its decaying count of misses reaches this.
 constexpr float kMissesInUse = 3;
 // The share of probes that must be missed, of about the last so many.
-constexpr float kMinAccuracy = 0.8;
+constexpr float kMinAccuracy = 0.6;
 constexpr float kProbesRemembered = 256;
 constexpr float kPriorFailedProbes = 4;
 // It also bounds the horizon. With a longer one, the rarely used pages of a skewed working set

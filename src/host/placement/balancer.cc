@@ -8,8 +8,11 @@
 namespace tierswap {
 namespace {
 
-// A lender may stall for this much more of its time than it would with its entitlement.
-constexpr double kMaxHarm = 0.002;
+// A lender may stall for this much more of its time than it would with its entitlement. Where all
+// misses are slow that buys few frames, so it rises with the median stall, up to the second bound.
+constexpr double kLeastAllowedHarm = 0.002;
+constexpr double kMostAllowedHarm = 0.004;
+constexpr double kAllowedHarmPerMedianStall = 0.25;
 // A guest that works in bursts looks idle between them, and would pay for its loan in each. So once
 // it has paid this much too much, it is protected until its average harm is back within the bound.
 constexpr Duration kHarmAllowance = 5ms;
@@ -61,17 +64,25 @@ int64_t lower_target(MemoryShare& share, int64_t wanted, int64_t floor) {
   return pages;
 }
 
-void protect(MemoryShare& share, Duration elapsed) {
-  share.unforgiven_harm += (share.harm - kMaxHarm) * seconds(elapsed);
+double allowed_harm(MemoryShares shares) {
+  std::vector<double> stalls;
+  for (const MemoryShare* share : shares) stalls.push_back(share->stall);
+  std::ranges::sort(stalls);
+  const double median = stalls.empty() ? 0 : stalls[(stalls.size() - 1) / 2];
+  return std::clamp(kAllowedHarmPerMedianStall * median, kLeastAllowedHarm, kMostAllowedHarm);
+}
+
+void protect(MemoryShare& share, double max_harm, Duration elapsed) {
+  share.unforgiven_harm += (share.harm - max_harm) * seconds(elapsed);
   share.unforgiven_harm = std::max(share.unforgiven_harm, 0.0);
   const bool has_paid_enough = share.unforgiven_harm > seconds(kHarmAllowance);
   int64_t& level = share.protected_level;
   // A lender that grows pushes out pages that it could have kept, so it has a claim. But it would
   // have waited for its new pages anyway, so that is no harm to be remembered.
   const double growth_stall = share.limit < share.entitlement ? share.growth_stall : 0;
-  if (share.harm + growth_stall > kMaxHarm) {
+  if (share.harm + growth_stall > max_harm) {
     level = std::max(level, share.limit + std::max<int64_t>(share.unmet, 0));
-  } else if (share.harm > kMaxHarm / 2 || has_paid_enough) {
+  } else if (share.harm > max_harm / 2 || has_paid_enough) {
     level = std::max(level, std::min(share.limit, share.target));
   } else {
     level -= step_of(share) / kStepsPerFade + 1;
@@ -130,7 +141,8 @@ void fit_to_budget(MemoryShares shares, int64_t budget) {
 }
 
 void rebalance(MemoryShares shares, int64_t budget, Duration elapsed) {
-  for (MemoryShare* share : shares) protect(*share, elapsed);
+  const double max_harm = allowed_harm(shares);
+  for (MemoryShare* share : shares) protect(*share, max_harm, elapsed);
   fit_to_budget(shares, budget);
   const std::vector<MemoryShare*> sorted = by_loss(shares);
   for (MemoryShare* share : shares) {

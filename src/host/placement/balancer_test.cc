@@ -72,6 +72,22 @@ TEST_F(Balancing, EqualGuestsShareALoanEvenIfOneSeemsToGainALittleMore) {
   EXPECT_GT(rival.limit, kEntitlement * 1.3);
 }
 
+TEST_F(Balancing, ALenderBearsALittleMoreHarmOnlyWhereMostGuestsStall) {
+  const auto lends = [&](double stall, double harm) {
+    lender.stall = stall;
+    lender.harm = harm;
+    for (int i = 0; i < 10; ++i) round();
+    const int64_t before = lender.limit;
+    for (int i = 0; i < 10; ++i) round();
+    return lender.limit < before;
+  };
+  greedy.stall = 0.9;
+  lender.protected_level = kEntitlement;
+  EXPECT_FALSE(lends(0.002, 0.0015));
+  EXPECT_TRUE(lends(0.02, 0.0015));
+  EXPECT_FALSE(lends(0.9, 0.0025));
+}
+
 TEST_F(Balancing, ALenderThatCannotEvictIsNotAskedForMore) {
   for (int i = 0; i < 100; ++i) rebalance(shares, 2 * kEntitlement, 100ms);
   EXPECT_GT(lender.target, kEntitlement * 0.99);

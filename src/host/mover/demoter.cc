@@ -12,6 +12,9 @@ namespace tierswap {
 namespace {
 
 constexpr float kDemoteAll = INFINITY;
+// Steps of the golden ratio spread candidates as widely as random ones, but soon reach every
+// extent.
+constexpr uint32_t kHandStep = 0x9e3779b9;
 
 // How far `value` has come from `from` to `to`, from 0 to 1.
 double ramp(double value, double from, double to) {
@@ -44,7 +47,7 @@ Demoter::Demoter(Loop& loop, Index& index, LocalLog& local, const PoolRoom& pool
       refiller_(refiller),
       promoter_(promoter),
       stats_(stats),
-      random_(loop.random()) {
+      hand_(loop.random()) {
   local_.no_progress_timer().count_as_progress(
       [&pool_room, &uploader] { return pool_room.has_slow_call() || uploader.is_pool_busy(); });
   scope_.spawn(demotion_loop());
@@ -123,8 +126,9 @@ Task<Demoter::Choice> Demoter::choose(double cold_share) {
   const std::vector<LocalLog::Extent>& closed = local_.closed();
   for (size_t i = 0; i < std::min(tuning::kDemoterCandidates, closed.size()); ++i) {
     if (candidates.size() == tuning::kHastyDemoterCandidates && is_in_storm()) break;
+    hand_ += kHandStep;
     const LocalLog::Extent& extent =
-        closed[closed.size() <= tuning::kDemoterCandidates ? i : random_() % closed.size()];
+        closed[closed.size() <= tuning::kDemoterCandidates ? i : hand_ * closed.size() >> 32];
     if (excluded_.contains(extent.id) || candidates.contains(extent.id)) continue;
     const Candidate& candidate = candidates[extent.id] = inspect(extent);
     warmths.insert(warmths.end(), candidate.warmths.begin(), candidate.warmths.end());

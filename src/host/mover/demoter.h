@@ -58,7 +58,8 @@ class Demoter {
   Refiller& refiller_;
   const Promoter& promoter_;
   MoverStats& stats_;
-  std::minstd_rand random_;
+  uint32_t
+      hand_;  // The place of the last candidate among the closed extents, as a fraction of 2^32.
   bool is_hurried_ = false;
   FadingSum chosen_bytes_{tuning::kDemotionRateTime};
   uint64_t leaving_bytes_ = 0;

@@ -1,6 +1,7 @@
 """Processes that should not be there: a second daemon, a second hypervisor, and a thief with one node's key."""
 
 import contextlib
+import ctypes
 import grp
 import io
 import pwd
@@ -154,8 +155,7 @@ def second_hypervisor(c, rng, host):
 
 # Hostile requests. The numbers are those of `Request` in src/format/messages.proto.
 
-ID, OWNER, EPOCH, LIST_SEGMENTS, PUT_CATALOG, FENCE, REPLICA_QUERY, HAND_OVER_CATALOG, RECORD_PROGRESS = 1, 2, 3, 14, 16, 17, 20, 24, 40
-INVENTORY_VERSION, INCARNATION, SUPERSEDED_BY, LATEST = 6, 110, 111, 111
+ID, OWNER, EPOCH, PUT_SEGMENT, LIST_SEGMENTS, REPLICA_QUERY, RECORD_LEDGER, READ_LEDGER = 1, 2, 3, 11, 14, 20, 760, 761
 HIGH, LARGEST_MESSAGE = 1 << 62, 32 * MIB
 
 
@@ -165,6 +165,13 @@ def varint(number):
 
 def field(number, value):
     return varint(number << 3) + varint(value) if isinstance(value, int) else varint(number << 3 | 2) + varint(len(value)) + value
+
+
+def checksummed(data, data_field):
+    """A segment's bytes, and their XXH3 in the next field."""
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    xxh3.restype, xxh3.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t]
+    return field(data_field, data) + varint(data_field + 1 << 3 | 1) + struct.pack("<Q", xxh3(data, len(data)))
 
 
 def part_of(message, wanted):
@@ -209,19 +216,13 @@ def call(thief, target, request):
     return b"".join(calls(thief, target, [request]))
 
 
-def forgeries(rng, victim, partner):
+def forgeries(rng, victim):
     """Requests that speak for the host `victim`."""
     serial = field(1, HIGH) + field(2, 1)
-    catalog = field(1, field(2, field(3, serial)) + field(2, field(1, serial))) + field(2, partner.number)
-    bodies = [field(REPLICA_QUERY, b""), field(FENCE, b""), field(RECORD_PROGRESS, serial), field(PUT_CATALOG, catalog), rng.randbytes(200)]
-    head = field(ID, 1) + field(OWNER, victim.number)
-    return [head + field(EPOCH, HIGH) + body for body in bodies] + [head + field(HAND_OVER_CATALOG, catalog)]
-
-
-def incarnation_of(thief, target):
-    """A pool node turns away a peer that does not name its present incarnation, and says in the refusal which that is."""
-    refusal = call(thief, target, field(ID, 1) + field(REPLICA_QUERY, b""))
-    return field(INVENTORY_VERSION, field(INCARNATION, part_of(part_of(refusal, SUPERSEDED_BY), LATEST)))
+    head, catalog = field(1, field(1, serial) + field(2, field(1, serial))), field(2, field(2, field(1, serial) + field(3, serial)))
+    bodies = [field(REPLICA_QUERY, b""), field(READ_LEDGER, b""), field(RECORD_LEDGER, head), field(RECORD_LEDGER, catalog), rng.randbytes(200)]
+    opening = field(ID, 1) + field(OWNER, victim.number)
+    return [opening + field(EPOCH, HIGH) + body for body in bodies] + [opening + field(RECORD_LEDGER, head + catalog)]
 
 
 @fault(2, ["host", "pool"], alone=True)
@@ -231,10 +232,9 @@ def stolen_key(c, rng, thief):
     chosen = rng.sample(range(6), 2)
     c.cluster.say(f"  forgeries {chosen} for {victim.name}")
     for target in (node for node in c.cluster.all("pool") if node is not thief):
-        incarnation = incarnation_of(thief, target) if thief.kind == "pool" else b""
         for number in chosen:
-            call(thief, target, incarnation + forgeries(rng, victim, target)[number])
-    call(thief, victim, rng.choice(forgeries(rng, victim, thief)))
+            call(thief, target, forgeries(rng, victim)[number])
+    call(thief, victim, rng.choice(forgeries(rng, victim)))
     if thief.kind == "host":
         send_largest_request(rng, thief, *rng.sample(c.cluster.all("pool"), 2))
     time.sleep(5)
@@ -245,7 +245,8 @@ def send_largest_request(rng, thief, target, partner):
     """A request of the thief's own, which leaves no room for what the node adds as it passes it on."""
     head = field(ID, 1) + field(OWNER, thief.number)
     refusal = call(thief, target, head + field(EPOCH, 1) + field(LIST_SEGMENTS, b""))  # Its last field is the present epoch, in one byte.
-    request = head + field(EPOCH, refusal[-1] if refusal[-2:-1] == b"\x20" else 1) + field(PUT_CATALOG, field(2, partner.number))
+    put = field(1, field(1, 1) + field(2, 1)) + checksummed(b"data", 2) + field(4, partner.number)
+    request = head + field(EPOCH, refusal[-1] if refusal[-2:-1] == b"\x20" else 1) + field(PUT_SEGMENT, put)
     call(thief, target, request + field(1000, bytes(LARGEST_MESSAGE - len(request) - 6 - rng.choice([0, 0, 3]))))
 
 

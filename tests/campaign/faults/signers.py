@@ -10,13 +10,14 @@ from collections import Counter
 
 from tests.campaign.faults import disks, pool_changes, processes
 from tests.campaign.faults.common import fault
-from tests.campaign.faults.intruders import EPOCH, FENCE, HAND_OVER_CATALOG, HIGH, ID, OWNER, PUT_CATALOG, RECORD_PROGRESS, call, field, incarnation_of, part_of
-from tests.campaign.faults.thieves import EDGES, GRANT, PUT_SEGMENT, REFILL_SEGMENT, Registry, Thief, checksummed, encoded, odd_message, spare_key
+from tests.campaign.faults.intruders import EPOCH, HIGH, ID, OWNER, PUT_SEGMENT, READ_LEDGER, RECORD_LEDGER, call, checksummed, field, part_of
+from tests.campaign.faults.thieves import EDGES, GRANT, REFILL_SEGMENT, Registry, Thief, encoded, odd_message, spare_key
 from tests.campaign.tools import now
 
 # Fields of `Request` and `Reply` in src/format/messages.proto, and the kinds of statement.
-COPY_SEGMENT, GET_CATALOG, PUT_MANIFEST, SIGNATURE, RELAY, ERROR_MESSAGE = 21, 23, 120, 200, 250, 3
-OF_EPOCH, OF_COUNTER, OF_MANIFEST, OF_CATALOG, OF_PUT, OF_GENERATION = 1, 2, 3, 4, 5, 7
+COPY_SEGMENT, SIGNATURE, RELAY, ERROR_MESSAGE = 21, 200, 250, 3
+OF_EPOCH, OF_MANIFEST, OF_CATALOG, OF_PUT, OF_GENERATION = 1, 3, 4, 5, 7
+HEAD, CATALOG, MANIFEST = 1, 2, 3  # Of `LedgerRecord` in ledger.proto.
 DIGEST_OF_NO_SEGMENTS = hashlib.sha256(bytes(2048)).digest()
 
 
@@ -65,7 +66,7 @@ def own_statement(rng, thief, epoch, count, partner):
     """The number and the body of a request. Most are well formed, and some carry a statement whose own signature is missing or wrong."""
     name, data = (epoch, rng.randrange(1, 6)), rng.randbytes(rng.choice([1, 100, 4096, 9000]))
     is_honest = rng.random() < 0.6
-    number = rng.choice([PUT_SEGMENT, PUT_SEGMENT, REFILL_SEGMENT, PUT_CATALOG, PUT_CATALOG, RECORD_PROGRESS, PUT_MANIFEST])
+    number = rng.choice([PUT_SEGMENT, PUT_SEGMENT, REFILL_SEGMENT, *[RECORD_LEDGER] * 4])
     if number == PUT_SEGMENT:
         return number, field(1, serial(*name)) + checksummed(data, 2) + unless_zero(4, partner)
     if number == REFILL_SEGMENT:
@@ -73,15 +74,15 @@ def own_statement(rng, thief, epoch, count, partner):
         proof = sign(thief, OF_GENERATION, struct.pack("<4Q", *name, *generation))
         return number, (field(1, serial(*name)) + field(3, serial(*generation)) + field(4, b"\0") + field(5, b"\1") + checksummed(data[:1], 6)
                         + unless_zero(8, partner) + field(200, proof))
-    if number == PUT_CATALOG:
+    part = rng.choice([HEAD, CATALOG, CATALOG, MANIFEST])
+    if part == CATALOG:
         segments = rng.choice([b"", b"", field(2, field(1, serial(*name)) + field(2, 4096) + field(3, 1) + field(4, b"\1"))])
         update = catalog(thief, epoch, count, serial(epoch, rng.choice([0, 0, 0, 3])), segments, None if is_honest else b"")
-        return number, field(1, update) + unless_zero(2, partner)
-    if number == RECORD_PROGRESS:
-        kind, content = OF_COUNTER, field(1, rng.choice([1, 1, (1 << 32) - 1])) + field(2, count)
-    else:
-        kind, content = OF_MANIFEST, field(1, serial(epoch, count)) + field(2, data)
-    return number, content + field(SIGNATURE, host_signature(thief, epoch, kind, content if is_honest else b""))
+        return number, field(CATALOG, update)
+    content = field(1, serial(epoch, count)) + field(2, data)
+    if part == MANIFEST:
+        content += field(SIGNATURE, host_signature(thief, epoch, OF_MANIFEST, content if is_honest else b""))
+    return number, field(part, content)
 
 
 @fault(2, alone=True, by_default=False)
@@ -99,14 +100,14 @@ def signed_requests(c, rng):
             outcomes[number, "carried" if relay else "plain", refusal_in(reply)] += 1
 
         for node in c.cluster.all("pool"):
-            send(node, FENCE, b"")
+            send(node, READ_LEDGER, b"")
             send(node, GRANT, field(2, 1 << 17) + field(5, serial(epoch, 1)))
         end, count = now() + 6, 0
         while now() < end:
             (node, other), count = rng.sample(c.cluster.all("pool"), 2), count + 1
             number, body = own_statement(rng, thief, epoch, count, other.number)
             relay = b""
-            if number in (PUT_SEGMENT, REFILL_SEGMENT, PUT_CATALOG) and rng.random() < 0.5:
+            if number in (PUT_SEGMENT, REFILL_SEGMENT) and rng.random() < 0.5:
                 asked = call(thief, other, field(ID, 1) + field(OWNER, thief.number) + field(EPOCH, epoch) + field(RELAY, field(1, node.number)))
                 lie = rng.choice([b"", b"", field(2, HIGH), field(3, HIGH), field(110, field(1, 1 << 30)), odd_message(rng, 1)])
                 relay = field(RELAY, field(1, other.number) + field(2, part_of(part_of(asked, RELAY), 1) + lie) + field(3, rng.randrange(2)))
@@ -117,7 +118,7 @@ def signed_requests(c, rng):
         c.cluster.say(f"  then {then.__name__} {node.name}" if then else "  then grow")
         then(c, rng, node) if then else pool_changes.grow(c, rng)
         c.heal(f"after the key of {thief.name} was used")
-    return outcomes[PUT_CATALOG, "plain", ""] > 0  # So a partner has accepted this way of signing.
+    return outcomes[PUT_SEGMENT, "plain", ""] > 0  # So a partner has accepted this way of signing.
 
 
 @fault(2, ["pool"], alone=True, by_default=False)
@@ -125,18 +126,20 @@ def forged_signatures(c, rng, thief):
     """A pool node's key speaks for a host, with signatures of its own, and with the host's real ones on other contents."""
     victim = rng.choice(c.cluster.all("host"))
     for target in (node for node in c.cluster.all("pool") if node is not thief):
-        incarnation, head = incarnation_of(thief, target), field(ID, 1) + field(OWNER, victim.number)
-        real = part_of(part_of(call(thief, target, incarnation + head + field(GET_CATALOG, b"")), GET_CATALOG), 2)
+        head = field(ID, 1) + field(OWNER, victim.number)
+        ledger = part_of(call(thief, target, head + field(READ_LEDGER, field(1, b""))), READ_LEDGER)
+        real = part_of(part_of(ledger, 3), 2)
         name, replayed = part_of(part_of(real, 2), 1), part_of(real, 201)
         segment = field(1, name) + checksummed(rng.randbytes(4096), 2) + unless_zero(4, target.number)
         forgeries = [signed_request(thief, victim.number, HIGH, PUT_SEGMENT, segment),
                      head + field(EPOCH, HIGH) + field(PUT_SEGMENT, segment) + field(SIGNATURE, replayed + field(1, HIGH)),
                      head + field(COPY_SEGMENT, segment + field(8, serial(HIGH, 1)) + field(200, part_of(replayed, 3)))]
-        for signature in None, replayed, replayed + field(1, HIGH):
-            put = field(1, catalog(thief, HIGH, 1, serial(HIGH, 1), signature=signature)) + unless_zero(2, target.number)
-            forgeries += [head + field(HAND_OVER_CATALOG, put), signed_request(thief, victim.number, HIGH, PUT_CATALOG, put)]
+        signatures = None, replayed, replayed + field(1, HIGH)
+        records = [field(CATALOG, catalog(thief, HIGH, 1, serial(HIGH, 1), signature=signature)) for signature in signatures]
+        for record in *records, field(HEAD, part_of(ledger, 2) + field(1, serial(HIGH, 1))):
+            forgeries += [head + field(RECORD_LEDGER, record), signed_request(thief, victim.number, HIGH, RECORD_LEDGER, record)]
         for number, forgery in enumerate(forgeries):
-            refusal = refusal_in(call(thief, target, incarnation + forgery))
+            refusal = refusal_in(call(thief, target, forgery))
             c.cluster.expect("P68", refusal, f"{target.name} took forgery {number} for {victim.name} from {thief.name}")
     time.sleep(2)
     disks.empty_disk(c, rng, victim) if rng.random() < 0.5 else processes.reboot(c, rng, victim)

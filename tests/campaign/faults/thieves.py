@@ -2,24 +2,22 @@
 
 import base64
 import contextlib
-import ctypes
 import http.client
 import json
 import re
-import struct
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
 from tests.campaign.faults import processes
 from tests.campaign.faults.common import fault
-from tests.campaign.faults.intruders import EPOCH, HIGH, ID, OWNER, calls, field, tls_of, varint
+from tests.campaign.faults.intruders import EPOCH, HIGH, ID, OWNER, PUT_SEGMENT, calls, checksummed, field, tls_of
 from tests.campaign.node import PROGRAMS, address_of
 from tests.campaign.tools import now
 
 # The fields of `Request` in src/format/messages.proto. A grant gets no odd contents, since a host may reserve the room that is free.
-GRANT, PUT_SEGMENT, REFILL_SEGMENT = 10, 11, 18
-BODIES = [4, 5, 11, 12, 13, 14, 15, 16, 17, 18, 20, 21, 22, 23, 24, 25, 26, 30, 31, 35, 36, 40, 41, 50, 120]
+GRANT, REFILL_SEGMENT = 10, 18
+BODIES = [4, 5, 11, 12, 13, 14, 15, 18, 20, 21, 30, 31, 35, 36, 41, 50, 640, 740, 760, 760, 760, 760, 761, 761, 762, 763]
 EDGES = [0, 1, 1, 2, 3, 4096, (1 << 31) - 1, (1 << 32) - 1, HIGH, (1 << 64) - 1]
 
 
@@ -49,13 +47,6 @@ def odd_message(rng, depth):
     """Each field comes as a number and as a message, so whichever its type is, the receiver finds a value."""
     numbers = [number for number in range(1, 9) if rng.random() < 0.6]
     return b"".join(field(number, rng.choice(EDGES)) + (field(number, odd_message(rng, depth - 1)) if depth else b"") for number in numbers)
-
-
-def checksummed(data, data_field):
-    """A segment's bytes, and their XXH3 in the next field."""
-    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-    xxh3.restype, xxh3.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t]
-    return field(data_field, data) + varint(data_field + 1 << 3 | 1) + struct.pack("<Q", xxh3(data, len(data)))
 
 
 def odd_body(c, rng):
@@ -152,7 +143,7 @@ def lies_of_a_host(c, rng, thief, address):
     name = f"lie{rng.randrange(10 ** 6)}"
     return {f"hosts/{thief.number}": dict(id=thief.number, address=address),
             f"disks/{thief.name}": dict(issued=rng.choice([1, (1 << 32) - 1]), incarnation=1, commits=HIGH, pool_members=[77],
-                                        counter_for_pool=dict(incarnation=1, commits=HIGH)),
+                                        ledger_root=encoded(odd_message(rng, 2))),
             f"vms/{name}": dict(name=name, owner=thief.number, id=rng.choice([0, 1, int(rng.choice(list(c.history.vms.values())).id, 16)]),
                                 size_bytes=rng.choice(EDGES), quota_bytes=rng.choice(EDGES)),
             f"owned/{thief.name}/{rng.choice([name, 'tight', ''])}": "odd",
@@ -163,7 +154,7 @@ def lies_of_a_pool_node(c, rng, thief, address):
     pool = [node.number for node in c.cluster.all("pool")]
     claim = rng.choice([{}, dict(state=7), dict(has_seen_leave=pool), dict(has_seen_retired=[node.name for node in c.cluster.all("host", "pool")])])
     return {thief.name: dict(id=thief.number, address=address) | claim,
-            f"disks/{thief.name}": dict(issued=1, incarnation=1, term=HIGH, handed_over=[dict(partner=n, below_term=HIGH) for n in pool])}
+            f"disks/{thief.name}": dict(issued=1, incarnation=1, commits=HIGH, boot=HIGH)}
 
 
 @fault(2, alone=True)

@@ -6,6 +6,7 @@ It returns False if it was not possible. It undoes itself, apart from what it do
 
 import contextlib
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from tests.campaign.history import NEVER, PAGE, RECORDS_IN_A_BLOCK
@@ -88,13 +89,30 @@ def count_pool_pages(c, host, settle_s=1.2):
 
 
 @contextlib.contextmanager
+def at_rest_without_the_pool(c, host) -> Iterator[None]:
+    """Cuts the host off, and waits until it has stored the pages that it was taking back.
+
+    A count must not come before that: the kernel still delivers a dead daemon's last catalog when the cut ends.
+    """
+    def local_pages() -> list[int | None]:
+        shown = pages_shown(c, "local_bytes")
+        return [shown.get(vm.id) for vm in c.load.vms(host, "busy", "cold")]
+
+    with c.cluster.network.cut(both_ways([host], c.cluster.all("pool"))):
+        before = None
+        while before != (before := local_pages()):
+            time.sleep(0.5)
+        yield
+
+
+@contextlib.contextmanager
 def pool_pages_held_still(c, host):
     """Yields a count for a host that is stopped within this block. No page leaves the pool after it, since the pool is out of reach.
 
     An idle VM is not enough: its host may take its pages back at any moment, to make room for another host.
     """
     time.sleep(1.2)
-    with c.cluster.network.cut(both_ways([host], c.cluster.all("pool"))):
+    with at_rest_without_the_pool(c, host):
         yield count_pool_pages(c, host, settle_s=0)
 
 
@@ -108,7 +126,7 @@ class EarlyCount:
 
     def stop_host(self):
         """Reboots the host's machine, and lowers the count by the pages that it has taken back. One that is simply gone still counts."""
-        with self.c.cluster.network.cut(both_ways([self.host], self.c.cluster.all("pool"))):
+        with at_rest_without_the_pool(self.c, self.host):
             local = pages_shown(self.c, "local_bytes")
             stop(self.c, self.host, reboot=True)
         for vm in self.c.load.vms(self.host, "busy", "cold"):

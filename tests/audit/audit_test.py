@@ -134,15 +134,16 @@ class DoctoredHistories(unittest.TestCase):
         self.assertEqual(self.verdict(refused, faults=[fault("cut", "host/0", 5, 20, others="etcd/*")]), "refused")
         self.assertEqual(self.verdict(refused, faults=[fault("cut", "host/1", 5, 20)]), "refused")
 
-    def test_or_etcd_to_be_down_while_too_few_third_nodes_are_in_reach(self):
+    def test_or_etcd_to_be_down_while_fewer_than_three_witnesses_are_in_reach(self):
         refused, four = write(2, 5, 15, ENOSPC), [f"pool/{n}" for n in range(4)]
-        etcd = [fault("kill", f"etcd/{n}", 5, 45, pool=four) for n in range(2)]
-        node = fault("kill", "pool/0", 5, 45, pool=four)
+        etcd = [fault("kill", f"etcd/{n}", 5, 45, pool=four[:3]) for n in range(2)]
+        node = fault("kill", "pool/0", 5, 45, pool=four[:3])
+        self.assertEqual(self.verdict(refused, faults=[*etcd, {**node, "pool": four}]), "refused")
         self.assertEqual(self.verdict(refused, faults=[*etcd, node]), "")
         self.assertEqual(self.verdict(write(2, 5, 46), faults=[*etcd, node]), "")
         self.assertEqual(self.verdict(read(1, 5, 46), faults=[*etcd, node]), "no progress")
-        cuts = ([*etcd, {**node, "do": "cut", "others": others}] for others in ("pool/*", "etcd/* host/*"))
-        for no_reason in etcd, [etcd[0], node], *cuts:
+        self.assertEqual(self.verdict(refused, faults=[*etcd, {**node, "do": "cut", "others": "host/*"}]), "")
+        for no_reason in etcd, [etcd[0], node], [*etcd, {**node, "do": "cut", "others": "pool/*"}]:
             self.assertEqual(self.verdict(refused, faults=no_reason), "refused")
 
     def test_damage_that_was_undone_excuses_nothing_afterwards(self):

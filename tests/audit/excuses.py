@@ -13,6 +13,7 @@ from fnmatch import fnmatch
 HARMS = ("wipe", "rollback", "corrupt")
 RECOVERY_S, LONGEST_WAIT_S = 5, 20
 SMALLEST_POOL = "pool/0", "pool/1", "pool/2"
+WITNESSES = 4  # At most, for each host.
 FULL = 0.75  # With this share in use, the rest may all be reserves and garbage.
 
 
@@ -74,7 +75,7 @@ class Excuses:
         return set(filter(beyond_cut, pool)) if fault in self.of_host(vm) else set()
 
     def _without_third_record(self, request):
-        """The spans in which etcd may have had no quorum, while neither the host nor a catalog's two nodes reached enough others."""
+        """The spans in which the host may have reached neither a quorum of etcd nor three of its witnesses, whichever nodes those are."""
         def cuts_off(fault, name):
             return fault["do"] != "cut" or any(fnmatch(name, pattern) for pattern in fault.get("others", "*").split())
 
@@ -84,9 +85,7 @@ class Excuses:
             members = {f["target"] for f in now if kind_of(f) == "etcd" and cuts_off(f, "etcd/0")}
             pool = set().union(*(f.get("pool", SMALLEST_POOL) for f in now))
             absent = set().union(*(self._out_of_reach(f, request.vm) for f in now if kind_of(f) != "pool" or cuts_off(f, host)))
-            parted = {f["target"] for f in now if kind_of(f) == "pool" and any(cuts_off(f, name) for name in pool - {f["target"]})}
-            too_few = all(len(pool - away) - 2 < len(pool) // 2 for away in (absent, parted))
-            if len(members) >= 2 and too_few and start < request.end and request.start < end:
+            if len(members) >= 2 and min(WITNESSES, len(pool)) - len(absent) < 3 and start < request.end and request.start < end:
                 yield start, end
 
     def lacks_room(self, request):

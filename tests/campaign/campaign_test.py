@@ -133,12 +133,15 @@ class DoctoredHistories(unittest.TestCase):
             self.assertEqual(self.broken(refused, faults=no_reason), "P16")
         self.assertEqual(self.broken(refused, faults=spans("failing", ["host/0"])), "P16")
 
-    def test_a_refusal_for_lack_of_a_third_record_needs_etcd_and_a_third_node_to_be_away(self):
+    def test_a_refusal_for_lack_of_a_third_witness_needs_etcd_and_two_of_four_to_be_away(self):
         refused, one_down = write(2, 5, 15, ENOSPC), spans("down", POOL[:1])
-        self.assertEqual(self.broken(refused, faults=one_down + spans("down", ETCD)), "")
-        self.assertEqual(self.broken(refused, faults=one_down + spans("down", ETCD[:1])), "P16")
-        for cut_off in ["host/0"], POOL:
-            self.assertEqual(self.broken(refused, faults=one_down + [s for node in cut_off for s in spans("cut", ETCD, other=node)]), "P16")
+        rebooted = [event(6, "boot", "pool/1")]
+        for no_etcd in spans("down", ETCD), spans("cut", ETCD, other="host/0"):
+            self.assertEqual(self.broken(refused, faults=one_down + no_etcd), "P16")
+            self.assertEqual(self.broken(refused, faults=one_down + no_etcd, events=rebooted), "")
+            self.assertEqual(self.broken(refused, faults=one_down + no_etcd, events=[event(2, "boot", "pool/1")]), "P16")
+        for has_etcd in spans("down", ETCD[:1]), [s for node in POOL for s in spans("cut", ETCD, other=node)]:
+            self.assertEqual(self.broken(refused, faults=one_down + has_etcd, events=rebooted), "P16")
         in_pool = [span for other in POOL for span in spans("cut", POOL, start=12, other=other)]
         self.assertEqual(self.broken(refused, faults=in_pool + spans("down", ETCD)), "P16")
         self.assertEqual(self.broken(read(1, 5, 50), faults=one_down + spans("down", ETCD)), "P24")

@@ -8,6 +8,7 @@ from tests.campaign.history import MIB, NEVER, PAGE
 NOTICE_S = 4  # How long a host may need to notice that a node or a link is back.
 STALL_S = 20  # A wait this long, with nothing to wait for, is a hang.
 ETCD = ("etcd/0", "etcd/1", "etcd/2")
+WITNESSES = 4  # At most, for each host. The history does not say which nodes they are.
 ABSENCES = ("down", "paused", "hung", "failing")
 
 
@@ -42,7 +43,7 @@ class Conditions:
         return any(not self.apart(a, b, t) and not self.apart(node, a, t) for a, b in itertools.permutations(up, 2))
 
     def cannot_record(self, host, start, end):
-        """Whether the host was surely cut off from etcd, and from half of the pool or more, for all of that time.
+        """Whether the host was surely cut off from etcd, and from half of its witnesses or more, for all of that time.
 
         It may not have heard of the pool nodes that joined later, so those count only in its favour.
         """
@@ -53,7 +54,7 @@ class Conditions:
         if not all(is_cut(member) for member in ETCD):
             return False
         known = set(self.members(end)) & set(self.members(self.history.requests[0].sent))
-        return 2 * sum(not is_cut(node) for node in self.unretired(end)) <= len(known)
+        return 2 * sum(not is_cut(node) for node in self.unretired(end)) <= min(WITNESSES, len(known))
 
     def members(self, t):
         return [node for node in self.pool if self.during(["member"], node, t, t)]
@@ -65,33 +66,25 @@ class Conditions:
     def in_reach(self, host, t):
         """The pool nodes that the host can write to. They need not reach each other."""
         if (host, t) not in self.reach:
-            self.reach[host, t] = [node for node in self.members(t)
-                                   if not (self.away(node, t) or self.apart(host, node, t) or self.returned_without_etcd(node, t))]
+            self.reach[host, t] = [node for node in self.members(t) if not (self.away(node, t) or self.apart(host, node, t))]
         return self.reach[host, t]
 
     def cuts_in_the_pool(self, t):
         return [f"{a}|{b}" for a, b in itertools.combinations(self.members(t), 2) if self.apart(a, b, t)]
 
-    def returned_without_etcd(self, node, t):
-        """The exception 'A pool node's return while etcd is down', after ten seconds of absence."""
-        def absent(at):
-            return self.away(node, at) or any(self.apart(node, peer, at) for peer in self.pool)
+    def witnesses(self, host: str, t: float) -> tuple[int, int]:
+        """Of a host without etcd: how many at least can record its changes, and how many it has.
 
-        while t > 0 and not self.has_etcd(node, t):
-            if all(absent(t - back) for back in range(10)):
-                return True
-            t -= 1
-        return False
+        A node counts only if the host has reached it and etcd at one time since it joined, and since its last boot.
+        """
+        def is_named(node: str) -> bool:
+            booted = max((event["t"] for event in self.events["boot"] if event["node"] == node and event["t"] <= t), default=-1)
+            return any(node in self.in_reach(host, at) and self.has_etcd(host, at) and not self.away(host, at)
+                       for at in range(int(t), int(booted), -1))
 
-    def lacks_third_record(self, host, t):
-        """Whether no catalog of the host could be recorded outside its two nodes, either by the host or by both of those."""
-        nodes, needed = self.in_reach(host, t), len(self.unretired(t)) // 2
-
-        def can_record(node, pair):
-            thirds = (third for third in self.members(t) if third not in pair)
-            return self.has_etcd(node, t) or sum(not self.away(third, t) and not self.apart(node, third, t) for third in thirds) >= needed
-
-        return not any(can_record(host, pair) or all(can_record(node, pair) for node in pair) for pair in itertools.combinations(nodes, 2))
+        pool = len(self.unretired(t))
+        size = min(WITNESSES, pool)
+        return size - (pool - sum(map(is_named, self.in_reach(host, t)))), size
 
     def refilling(self, t):
         """Between harm to a pool disk and the next healthy status."""
@@ -110,10 +103,12 @@ class Conditions:
         nodes = self.in_reach(host, t)
         if len(nodes) < 2:
             return "fewer than two pool nodes in reach"
-        if swap_disk and 2 * len(nodes) <= len(self.unretired(t)) and not self.has_etcd(host, t):
-            return "neither etcd nor a majority of the pool to record it"
-        if needs_catalog and self.lacks_third_record(host, t):
-            return "neither etcd nor enough third nodes for a catalog"
+        if not self.has_etcd(host, t):
+            counted, named = self.witnesses(host, t)
+            if swap_disk and 2 * counted <= named:
+                return "neither etcd nor a majority of the witnesses to record it"
+            if needs_catalog and counted < 3:
+                return "neither etcd nor a third witness for a catalog"
         overbooks = self.hosts[host]["overbook"] > 1
         shrunk = any(event["t"] <= t for event in self.events["shrunk"])
         if not overbooks and nodes == self.members(t) and not shrunk and not self.refilling(t):

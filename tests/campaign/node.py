@@ -88,6 +88,11 @@ class Node(node.Node):
         with open(self.log, "a") as log:
             print(f"--- {now():.3f} ({time.strftime('%H:%M:%S', time.gmtime())}): {text}", file=log)
 
+    def note_new_boot(self, cause: str) -> None:
+        """After any of these, a pool node is another witness."""
+        self.note(cause)
+        self.cluster.event("boot", self.name)
+
     def last_words(self):
         lines = [line for line in self.log.read_text(errors="replace").splitlines() if not line.startswith("---")]
         return " | ".join(lines[-2:])[-900:]
@@ -196,7 +201,7 @@ class Node(node.Node):
 
     def reboot(self):
         """What a daemon can tell of a reboot: its runtime folder and its shared memory are empty, and what it had not synced may be gone."""
-        self.note("reboot")
+        self.note_new_boot("reboot")
         self.lose_power()
         super().reboot()
         empty_folder(self.sockets)
@@ -242,13 +247,13 @@ class Node(node.Node):
         self.old_disk = None
 
     def put_old_disk(self):
-        self.note("old disk")
+        self.note_new_boot("old disk")
         self.unsynced.unlink(missing_ok=True)
         copy_folder(self.old_disk, self.data)
         self.torn_copy_age = None if self.torn_at is None else self.disk_counts()[2] - self.torn_at
 
     def put_empty_disk(self):
-        self.note("empty disk")
+        self.note_new_boot("empty disk")
         self.unsynced.unlink(missing_ok=True)
         self.wipe()
         self.torn_copy_age = None

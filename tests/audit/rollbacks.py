@@ -1,4 +1,7 @@
-"""Scenarios in which a host starts on a disk that may be old, while some of the nodes that could tell are away."""
+"""Scenarios in which a host starts on a disk that may be old, while some of the nodes that could tell are away.
+
+In a pattern of nodes, {0} to {3} are the host's witnesses, and {4} is the other node of five.
+"""
 
 import time
 from contextlib import ExitStack
@@ -8,6 +11,7 @@ from tests.audit.changes import launch
 from tests.audit.limits import saved
 from tests.audit.node import Node
 from tests.audit.stages import during, pool_pages, populate, rewrite_into_pool, serves, wait_for_whole_pool
+from tests.audit.witnesses import pool_by_role
 
 RECORDED_S = 3  # A host records its progress elsewhere within a second.
 
@@ -31,6 +35,16 @@ def read_back(rig, vm):
     rig.each_page("cold", "read")
     rig.heal()
     rig.each_page(vm, "trim")
+
+
+def recover_on_orders(rig, spares: dict[str, int]) -> None:
+    """All of the host's witnesses are lost, so it must ask about its disk, and then about its catalog. The operator knows that the disk is old."""
+    for order in "trust-disk", "trust-catalog":
+        rig.wait_for(f"the status to offer {order}", lambda: order in rig.command("status").stdout, patience_s=30)
+        rig.expect(not serves(rig.uris["recent"], 3), f"it served without {order}")
+        if order == "trust-disk":
+            during(rig.down("host/0", "wipe", spares=spares), 0, 0)
+    rig.order("host", "trust-catalog", "0", "--force")
 
 
 def add_pool_node(rig, number):
@@ -60,15 +74,16 @@ def old_disk_after_reboot(rig):
     """The disk is from within one outage, and the host reboots onto it during another."""
     populate_with_recent(rig, pool_nodes=5)
     (host,) = rig.find("host/0")
-    for earlier, later in ("etcd/*", "pool/0"), ("pool/[012]", "etcd/*"), ("etcd/* pool/[01]", "pool/[34]"), ("etcd/*", "pool/[012]"):
+    for earlier, later in ("etcd/*", "pool/0"), ("pool/[012]", "etcd/*"), ("etcd/* {0} {4}", "{2} {3}"), ("etcd/*", "pool/[012]"):
+        pool = pool_by_role(rig)
         rig.each_page("recent", "write", range(32))
         spares = pool_pages(rig, "cold")
         crash = ExitStack()
-        with rig.down(earlier):
+        with rig.down(earlier.format(*pool)):
             keep_disk_and_go_on(rig, "recent")
             crash.enter_context(rig.down("host/0", "rollback", spares=spares))
             host.reboot()
-        with rig.down(later):
+        with rig.down(later.format(*pool)):
             crash.close()
             if serves(rig.uris["recent"], 5):
                 rig.each_page("recent", "read")
@@ -79,41 +94,46 @@ def witnesses_lose_their_disks(rig):
     """Only the pool knew of the host's last writes. Its nodes then lose their disks one at a time, and the host reboots onto an old one."""
     populate_with_recent(rig, pool_nodes=5)
     (host,) = rig.find("host/0")
-    for earlier, wiped, later in ("etcd/* pool/[01]", "2", "pool/[34]"), ("etcd/*", "01234", ""):
-        spares = pool_pages(rig, "cold")
+    for earlier, wiped, later in ("etcd/* {0} {4}", [1], "{2} {3}"), ("etcd/*", range(5), ""):
+        pool, spares = pool_by_role(rig), pool_pages(rig, "cold")
         with ExitStack() as crash:
-            with rig.down(earlier):
+            with rig.down(earlier.format(*pool)):
                 keep_disk_and_go_on(rig, "recent")
                 crash.enter_context(rig.down("host/0", "rollback", spares=spares))
                 host.reboot()
             for number in wiped:
                 wait_for_whole_pool(rig)
-                during(rig.down(f"pool/{number}", "wipe"), 0, 0)
+                during(rig.down(pool[number], "wipe"), 0, 0)
             wait_for_whole_pool(rig)
-            with rig.down(later):
+            with rig.down(later.format(*pool)):
                 crash.close()
+                if not later:
+                    recover_on_orders(rig, spares)
                 if serves(rig.uris["recent"], 8):
                     rig.each_page("recent", "read")
         read_back(rig, "recent")
 
 
 def reboot_with_minority_away(rig):
-    """A current disk serves with three pool nodes of five, or with four that have rebooted too, and loses nothing.
+    """A current disk serves with two of its four witnesses, or with all four if they have rebooted too, and loses nothing.
 
-    Three that have rebooted cannot confirm it, since they would look the same in witness_of_five_goes_back. The host then waits, and says so.
+    Rebooted ones cannot confirm it without the rest, since they would look the same in witness_of_five_goes_back. If etcd has rebooted,
+    it needs every node. The host then waits, and says so.
     """
     populate_with_recent(rig, pool_nodes=5)
-    for outage, rebooted in ((rig.down("pool/[01]"), "host/0"), (rig.paused("pool/[24] etcd/0"), "host/*"),
-                             (rig.down("pool/3"), "host/* pool/[0124]"), (rig.down("pool/0"), "host/* pool/[1234] etcd/*")):
+    for outage, away, rebooted in (rig.down, "{0} {1}", "host/0"), (rig.paused, "{2} {3} etcd/0", "host/*"), (rig.down, "{4}", "host/* {0} {1} {2} {3}"):
         rig.each_page("recent", "write")
-        with outage:
-            during(rig.down(rebooted, "reboot"), 0, 0)
+        pool = pool_by_role(rig)
+        with outage(away.format(*pool)):
+            during(rig.down(rebooted.format(*pool), "reboot"), 0, 0)
             rig.expect(serves(rig.uris["recent"], 40), f"it did not serve after a reboot of {rebooted}")
         read_back(rig, "recent")
-    for away, rebooted in ("pool/[13]", "host/* pool/[024]"), ("pool/[04]", "host/* pool/[123] etcd/*"):
+    for away, rebooted in (("{1} {3}", "host/* {0} {2} {4}"), ("{0} {4}", "host/* {1} {2} {3} etcd/*"),
+                           ("{3}", "host/* {0} {1} {2} {4}"), ("{4}", "host/* {0} {1} {2} {3} etcd/*")):
         rig.each_page("recent", "write")
-        with rig.down(away):
-            during(rig.down(rebooted, "reboot"), 0, 0)
+        pool = pool_by_role(rig)
+        with rig.down(away.format(*pool)):
+            during(rig.down(rebooted.format(*pool), "reboot"), 0, 0)
             rig.wait_for("the status to name the override", lambda: "trust-disk" in rig.command("status").stdout, patience_s=30)
             rig.expect(not serves(rig.uris["recent"], 3), "it served on the word of nodes that nobody had confirmed")
         rig.expect(serves(rig.uris["recent"], 40), f"it did not serve once {away} were back")
@@ -121,9 +141,9 @@ def reboot_with_minority_away(rig):
 
 
 def trusted_disk(rig):
-    """Without etcd or without a majority of the pool, a rebooted host waits, names the override, and obeys it only with --force."""
+    """Without etcd or with only one witness, a rebooted host waits, names the override, and obeys it only with --force."""
     populate_with_recent(rig)
-    for absent in "etcd/*", "pool/[01]", "etcd/* pool/*":
+    for absent in "etcd/*", "pool/[012]", "etcd/* pool/*":
         rig.each_page("recent", "write")
         with rig.down(absent):
             during(rig.down("host/0", "reboot"), 0, 0)
@@ -162,6 +182,7 @@ def witnesses_are_replaced(rig):
             (leaver,) = rig.find(f"pool/{old}")
             leaver.kill()
             rig.nodes.remove(leaver)
+    recover_on_orders(rig, spares)
     read_back(rig, "recent")
 
 
@@ -190,20 +211,20 @@ def witnesses_are_retired(rig):
     """Three pool nodes of five knew of the host's last writes. Two are retired in turn, and the third is away when the host reboots onto an old disk."""
     populate_with_recent(rig, pool_nodes=5, pool_nvm="96MiB")
     (host,) = rig.find("host/0")
-    spares = pool_pages(rig, "cold")
+    pool, spares = pool_by_role(rig), pool_pages(rig, "cold")
     with ExitStack() as crash:
-        with rig.down("etcd/* pool/[34]"):
+        with rig.down("etcd/* {3} {4}".format(*pool)):
             keep_disk_and_go_on(rig, "recent")
             crash.enter_context(rig.down("host/0", "rollback", spares=spares))
             host.reboot()
-        for node in rig.find("pool/[01]"):
+        for node in rig.find("{0} {1}".format(*pool)):
             wait_for_whole_pool(rig)
             with rig.fault("retire", [node]):
                 node.kill()
                 rig.order("pool", "rm", node.name[-1], "--force")
                 rig.nodes.remove(node)
         wait_for_whole_pool(rig)
-        with rig.down("pool/2"):
+        with rig.down(pool[2]):
             crash.close()
             if serves(rig.uris["recent"], 8):
                 rig.each_page("recent", "read")
@@ -211,15 +232,15 @@ def witnesses_are_retired(rig):
 
 
 def roll_back_with_witness(rig, ignorant, away):
-    """A bare majority of the pool knew of the host's last writes. One of them reboots onto an old disk together with the host, and the rest are away."""
-    spares = pool_pages(rig, "cold")
+    """A bare majority of the witnesses knew of the host's last writes. One of them reboots onto an old disk together with the host, and the rest are away."""
+    pool, spares = pool_by_role(rig), pool_pages(rig, "cold")
     with ExitStack() as last, ExitStack() as crash:
-        with rig.down(f"etcd/* {ignorant}"):
-            rig.keep_disks("pool/0")
+        with rig.down("etcd/* " + ignorant.format(*pool)):
+            rig.keep_disks(pool[0])
             keep_disk_and_go_on(rig, "recent")
-            for node in crash.enter_context(rig.down("host/0 pool/0", "rollback", spares=spares)):
+            for node in crash.enter_context(rig.down(f"host/0 {pool[0]}", "rollback", spares=spares)):
                 node.reboot()
-            last.enter_context(rig.down(away))
+            last.enter_context(rig.down(away.format(*pool)))
         crash.close()
         if serves(rig.uris["recent"], 10):
             rig.each_page("recent", "read")
@@ -228,12 +249,12 @@ def roll_back_with_witness(rig, ignorant, away):
 
 def witness_goes_back(rig):
     populate_with_recent(rig, pool_nodes=3)
-    roll_back_with_witness(rig, "pool/2", "pool/1")
+    roll_back_with_witness(rig, "{2}", "{1}")
 
 
 def witness_of_five_goes_back(rig):
     populate_with_recent(rig, pool_nodes=5)
-    roll_back_with_witness(rig, "pool/[34]", "pool/[12]")
+    roll_back_with_witness(rig, "{3} {4}", "{1} {2}")
 
 
 def hide_newest_catalog(rig, do, and_then):

@@ -17,10 +17,10 @@ def shows(rig, code, name):
 
 
 def rebooted_host(rig):
-    """It serves only with etcd and a majority of the pool, and needs no more than those."""
+    """It serves only with etcd and two of its four witnesses, and needs no more than those."""
     populate(rig)
     rig.add_vm("unused", 0, 1)
-    for absent in "etcd/[01]", "pool/[01]":
+    for absent in "etcd/[01]", "pool/[012]":
         with ThreadPoolExecutor(1) as threads, rig.down(absent):
             during(rig.down("host/0", "reboot"), 0, 0)
             read = threads.submit(rig.each_page, "unused", "read", [0])

@@ -1,6 +1,7 @@
 """What the faults excuse. A fault is {"do", "target", "start", "end"}, in seconds of the wall clock.
 
-`do` is kill, power, reboot, pause, cut, wipe, rollback, corrupt, misread, twin or overbook. `end` is when the node was started
+`do` is kill, power, reboot, pause, cut, wipe, rollback, corrupt, misread, twin, overbook, or await for a host that must wait for an order.
+`end` is when the node was started
 again, the network healed, the damage of a misread was undone, or (for a corrupt pool node) its scrub had passed.
 "pool" lists the pool's nodes at the time. A cut names what lies beyond it in "others", as patterns.
 A fault of a host may add "spares": {VM: pages}, the pages known to be in the pool.

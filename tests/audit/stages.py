@@ -65,15 +65,16 @@ def discard_when_asked(rig, *hosts):
     def asks(host):
         return any(problem["node"] == host and "waiting for an operator" in problem["detail"] for problem in rig.status()["problems"])
 
-    for host in hosts:
-        rig.wait_for(f"{host} to serve or to ask", lambda: asks(host) or any(vm["host"] == host and vm["uri"] for vm in rig.status()["vms"]))
-        if not asks(host):
-            rig.expect(False, f"{host} served without asking an operator about its pool pages")
-            continue
-        rig.expect(rig.command("host", "discard-pages", host[-1]).returncode, "discard-pages succeeded without --force")
-        time.sleep(1)
-        rig.expect(asks(host), f"{host} gave up its pages without --force")
-        rig.order("host", "discard-pages", host[-1], "--force")
+    with rig.fault("await", rig.find(" ".join(hosts))):
+        for host in hosts:
+            rig.wait_for(f"{host} to serve or to ask", lambda: asks(host) or any(vm["host"] == host and vm["uri"] for vm in rig.status()["vms"]))
+            if not asks(host):
+                rig.expect(False, f"{host} served without asking an operator about its pool pages")
+                continue
+            rig.expect(rig.command("host", "discard-pages", host[-1]).returncode, "discard-pages succeeded without --force")
+            time.sleep(1)
+            rig.expect(asks(host), f"{host} gave up its pages without --force")
+            rig.order("host", "discard-pages", host[-1], "--force")
 
 
 def lose_host_with(rig, pool_node):

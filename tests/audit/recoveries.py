@@ -10,7 +10,7 @@ from tests.audit import network
 from tests.audit.excuses import pool_is_whole
 from tests.audit.limits import saved
 from tests.audit.losses import has_second_copies
-from tests.audit.stages import during, pool_pages, populate, rewrite_into_pool, wait_for_whole_pool
+from tests.audit.stages import during, pool_pages, populate, rewrite_into_pool, serves, trust_catalog_when_asked, wait_for_whole_pool
 
 
 def spaced_losses(rig):
@@ -27,6 +27,13 @@ def spaced_losses(rig):
         rig.each_page("cold", "read")
 
 
+def expect_to_wait_for(rig, absent: str) -> None:
+    """A host that has lost three witnesses hears every node before it asks an operator."""
+    with rig.fault("await", rig.find("host/0")):
+        rig.wait_for(f"host/0 to name {absent}", lambda: f"waiting for {absent} to answer" in str(rig.status()), patience_s=30)
+        rig.expect(not serves(rig.uris["cold"], 3), f"host/0 served without {absent}")
+
+
 def spaced_losses_without_owner(rig):
     """The host's disk goes first. While it is down every pool disk follows, and it returns with one node away."""
     populate(rig)
@@ -38,8 +45,10 @@ def spaced_losses_without_owner(rig):
                 for node in random.sample(rig.find("pool/*"), 4):
                     during(rig.down(node.name, random.choice(["wipe", "rollback"])), 0, 0)
                     wait_for_whole_pool(rig)
-                later.enter_context(rig.down(random.choice(rig.find("pool/*")).name))
-            rig.each_page("cold", "read")
+                (absent,) = later.enter_context(rig.down(random.choice(rig.find("pool/*")).name))
+            expect_to_wait_for(rig, absent.name)
+        trust_catalog_when_asked(rig)
+        rig.each_page("cold", "read")
         rig.heal()
 
 
@@ -56,7 +65,9 @@ def losses_while_a_node_is_away(rig):
             during(rig.down(node.name, "wipe"), 0, 4)
         rig.wait_for("second copies", lambda: has_second_copies(status := rig.status()) and "CATCHING_UP" not in str(status))
         crash.close()
-        rig.each_page("cold", "read")
+        expect_to_wait_for(rig, first.name)
+    trust_catalog_when_asked(rig)
+    rig.each_page("cold", "read")
 
 
 def refuse_and_lose_disk(rig, outage, recover_s, must_refuse=True):

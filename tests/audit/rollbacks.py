@@ -10,7 +10,7 @@ from pathlib import Path
 from tests.audit.changes import launch
 from tests.audit.limits import saved
 from tests.audit.node import Node
-from tests.audit.stages import during, pool_pages, populate, rewrite_into_pool, serves, wait_for_whole_pool
+from tests.audit.stages import during, expect_to_be_asked, pool_pages, populate, rewrite_into_pool, serves, trust_catalog_when_asked, wait_for_whole_pool
 from tests.audit.witnesses import pool_by_role
 
 RECORDED_S = 3  # A host records its progress elsewhere within a second.
@@ -39,12 +39,10 @@ def read_back(rig, vm):
 
 def recover_on_orders(rig, spares: dict[str, int]) -> None:
     """All of the host's witnesses are lost, so it must ask about its disk, and then about its catalog. The operator knows that the disk is old."""
-    for order in "trust-disk", "trust-catalog":
-        rig.wait_for(f"the status to offer {order}", lambda: order in rig.command("status").stdout, patience_s=30)
-        rig.expect(not serves(rig.uris["recent"], 3), f"it served without {order}")
-        if order == "trust-disk":
-            during(rig.down("host/0", "wipe", spares=spares), 0, 0)
-    rig.order("host", "trust-catalog", "0", "--force")
+    with rig.fault("await", rig.find("host/0")):
+        expect_to_be_asked(rig, "trust-disk")
+    during(rig.down("host/0", "wipe", spares=spares), 0, 0)
+    trust_catalog_when_asked(rig)
 
 
 def add_pool_node(rig, number):

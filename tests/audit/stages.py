@@ -77,6 +77,18 @@ def discard_when_asked(rig, *hosts):
             rig.order("host", "discard-pages", host[-1], "--force")
 
 
+def expect_to_be_asked(rig, order: str) -> None:
+    rig.wait_for(f"the status to offer {order}", lambda: order in rig.command("status").stdout, patience_s=30)
+    rig.expect(not serves(rig.uris["cold"], 3), f"host/0 served without {order}")
+
+
+def trust_catalog_when_asked(rig) -> None:
+    """For a host that has lost three witnesses while it was down, with repairs in between. The order excuses no stale or lost page."""
+    with rig.fault("await", rig.find("host/0")):
+        expect_to_be_asked(rig, "trust-catalog")
+        rig.order("host", "trust-catalog", "0", "--force")
+
+
 def lose_host_with(rig, pool_node):
     """The idle VM's pool pages return, though its host loses its disk while a pool node is away."""
     spares = pool_pages(rig, "cold")

@@ -243,6 +243,11 @@ class UndoneUpgrade(UpgradeTest):
         cluster.nodes["host/0"]["argv"][0] = self.earlier
         guest.admitted = False
         cluster.restart(*pool, "host/0")
+        wait_until(lambda: "upgrade tierswap on this machine" in Path(cluster.nodes["host/0"]["log"]).read_text(), cluster.logs)
+        self.assertFalse(guest.admitted)
+        cluster.kill("host/0")
+        cluster.nodes["host/0"]["argv"][0] = TIERSWAP
+        cluster.restart("host/0")
         wait_until(lambda: guest.admitted, cluster.logs)
         found: list[bytes] = []
         reader = threading.Thread(target=lambda: found.extend(map(guest.read, changed)), daemon=True)

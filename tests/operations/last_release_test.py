@@ -221,6 +221,38 @@ class StoredPages(UpgradeTest):
         self.wait_whole()
         self.assertGreaterEqual(self.readable_pages(), in_pool // 2, "the catalog lags, but not that far")
 
+    def power_off(self, *names: str) -> None:
+        self.cluster.kill(*names)
+        for name in names:
+            self.cluster.forget_uptime(name)
+
+    def test_the_pool_pages_outlast_two_disks_that_are_lost_in_the_middle_of_the_upgrade(self) -> None:
+        in_pool = self.earlier_bytes("disk", "pool_bytes") // PAGE
+        self.upgrade("etcd/0", "pool/0", "host/0")
+        wait_until(lambda: self.cluster.status()["vms"], self.cluster.logs)
+        self.power_off(*self.names[1:])
+        for name in "host/0", "pool/1":
+            self.cluster.wipe(name)
+        self.start_this_build(*self.names[1:])
+        wait_until(lambda: self.cluster.status()["healthy"] or not self.cluster.command("host", "trust-catalog", 0, "--force", check=False).returncode,
+                   self.cluster.logs)
+        self.wait_whole()
+        self.assertGreaterEqual(self.readable_pages(), in_pool)
+
+    def test_disks_from_before_the_upgrade_undo_no_later_write(self) -> None:
+        old_disks = {name: self.cluster.snapshot(name) for name in ("etcd/0", "pool/0", "host/0")}
+        self.upgrade(*self.names)
+        self.wait_whole()
+        for pages in range(64), range(PAGES - 64, PAGES):
+            self.write(pages)
+        in_pool = self.cluster.vm("disk")["pool_bytes"] // PAGE
+        self.power_off(*old_disks)
+        for name, disk in old_disks.items():
+            self.cluster.roll_back(name, disk)
+        self.cluster.restart(*old_disks)
+        self.wait_whole()
+        self.assertGreaterEqual(self.readable_pages(), in_pool)
+
 
 class UndoneUpgrade(UpgradeTest):
     def test_the_earlier_release_gives_a_running_guest_no_page_that_died_without_the_pool(self) -> None:

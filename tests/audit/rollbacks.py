@@ -8,6 +8,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from tests.audit.changes import launch
+from tests.audit.excuses import pool_is_whole
 from tests.audit.limits import saved
 from tests.audit.node import Node
 from tests.audit.stages import during, expect_to_be_asked, pool_pages, populate, rewrite_into_pool, serves, trust_catalog_when_asked, wait_for_whole_pool
@@ -175,7 +176,7 @@ def witnesses_are_replaced(rig):
             add_pool_node(rig, new)
             wait_for_whole_pool(rig)
             rig.order("pool", "drain", str(old))
-            rig.wait_for("the drain", lambda: "DRAINING" not in str(rig.status()))
+            rig.wait_for("the drain", lambda: "DRAINING" not in str(status := rig.status()) and pool_is_whole(status))
             rig.order("pool", "rm", str(old))
             (leaver,) = rig.find(f"pool/{old}")
             leaver.kill()

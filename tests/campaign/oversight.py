@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import re
 import threading
 import time
 
@@ -70,11 +71,11 @@ class Oversight:
         return True
 
     def trust_catalogs_after_restore(self) -> None:
-        """This excuses nothing. So it is given only if the restore is the host's sole doubt, and no pool page may have lost both copies."""
+        """This excuses nothing. So it is given only if etcd's restore or cold start is the sole doubt, and no pool page may have lost both copies."""
         if not self.status() or any(loss["node"] is None for loss in self.cluster.history.all("loss")):
             return
         for problem in self.status()["problems"]:
-            if problem["code"] == "HOST_RECOVERING" and "since etcd was restored, nothing shows" in problem["detail"]:
+            if problem["code"] == "HOST_RECOVERING" and re.search("since etcd was restored, nothing shows|trust-catalog is safe", problem["detail"]):
                 self.cluster.command("host", "trust-catalog", problem["node"].removeprefix("host/"), "--force")
 
     def discard_unprovable_pages(self):

@@ -1,5 +1,6 @@
 """How scenarios begin and end."""
 
+import re
 import time
 from errno import ENOSPC
 
@@ -75,6 +76,7 @@ def discard_when_asked(rig, *hosts):
             time.sleep(1)
             rig.expect(asks(host), f"{host} gave up its pages without --force")
             rig.order("host", "discard-pages", host[-1], "--force")
+        rig.wait_for("the end of a lease that etcd may have forgotten", lambda: not re.search("HOST_(RECOVERING|DOWN)", str(rig.status())), patience_s=60)
 
 
 def expect_to_be_asked(rig, order: str) -> None:

@@ -74,6 +74,10 @@ static void lock_log(void) {
 
 ssize_t pwritev(int fd, const struct iovec* parts, int count, off_t offset) {
   const bool to_nvm = is_nvm(fd);
+  if (to_nvm && (fcntl(fd, F_GETFL) & O_DSYNC) && !getenv("SYNCS_LIE")) {  // It is its own sync.
+    hang_if_told();
+    return syscall(SYS_pwritev, fd, parts, count, offset, 0);
+  }
   counts->writes += to_nvm;
   if (!to_nvm || !getenv("UNSYNCED")) return syscall(SYS_pwritev, fd, parts, count, offset, 0);
   uint64_t end = offset;

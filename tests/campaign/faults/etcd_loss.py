@@ -104,6 +104,7 @@ def etcd_restored(c, rng, host):
             intruders.start_former_machine(c, rng, host)
         finish_outage(c, rng, host)
         if doomed and doomed.removed == NEVER:
+            c.oversight.settle(60)  # The host may need an order first.
             c.load.remove_vm(doomed)
 
 

@@ -60,7 +60,9 @@ uint64_t Demoter::room_to_take_back() const {
   if (pool_room_.slack() >= tuning::kTakeBackBelowFreeShare || !pool_room_.is_shared() ||
       !pool_room_.is_whole())
     return 0;
-  const int64_t wanted = wanted_spare_bytes(local_, 2 * tuning::kTakeBackBelowFreeShare);
+  const double free_share = 2 * tuning::kTakeBackBelowFreeShare;
+  const int64_t wanted =
+      std::max(wanted_spare_bytes(local_, free_share), burst_reserve_bytes(free_share));
   return std::max<int64_t>(0, local_.spare_bytes() - wanted);
 }
 
@@ -86,10 +88,15 @@ Task<> Demoter::demotion_loop() {
     const int64_t wanted = wanted_spare_bytes(local_, pool_room_.slack());
     const int64_t lacking = wanted - local_.spare_bytes();
     const bool is_hurried = std::exchange(is_hurried_, false);
-    const bool is_due = is_hurried || std::cmp_greater(lacking, leaving_bytes_);
-    if (is_due && can_demote() &&
+    const bool is_due =
+        is_hurried || std::cmp_greater(lacking + storm_lead_bytes(), leaving_bytes_);
+    const bool fills_reserve = extents_in_memory_ == 0 &&
+                               bytes_per_second() < tuning::kBurstReserveFillRate &&
+                               local_.spare_bytes() < burst_reserve_bytes(pool_room_.slack());
+    const double behind = static_cast<double>(lacking) / static_cast<double>(wanted);
+    local_.set_paced(behind >= tuning::kBehindToDemoteAll && can_demote());
+    if ((is_due || fills_reserve) && can_demote() &&
         extents_in_memory_ < tuning::kMaxDemotionBytes / local_.extent_bytes()) {
-      const double behind = static_cast<double>(lacking) / static_cast<double>(wanted);
       const double haste =
           is_hurried
               ? 1
@@ -100,10 +107,39 @@ Task<> Demoter::demotion_loop() {
         scope_.spawn(demote(std::move(choice)));
         continue;
       }
-      if (extents_in_memory_ == 0) note_failed_move();
+      if (is_due && extents_in_memory_ == 0) note_failed_move();
     }
-    co_await local_.filled().wait(is_due ? loop_.now() + tuning::kDemoterRetryDelay : kNever);
+    const bool is_active = is_due || bytes_per_second() >= tuning::kBurstReserveFillRate;
+    co_await local_.filled().wait_for(is_active ? tuning::kDemoterRetryDelay
+                                                : tuning::kBurstReserveCheckInterval);
   }
+}
+
+// Storms come from guests that have just started, or have been idle. A guest that has swapped out
+// its burst needs no room for it any more, so a host in its steady state keeps no reserve.
+int64_t Demoter::burst_reserve_bytes(double pool_free_share) const {
+  uint64_t pages = 0;
+  for (const auto& [id, vm] : index_.vms()) {
+    const uint64_t burst =
+        std::min(vm.spec.size_bytes() / tuning::kMemoryPerBurst, vm.spec.quota_bytes()) / kPageSize;
+    if (vm.spec.is_memory()) pages += burst - std::min(burst, vm.used_pages());
+  }
+  const auto capacity = static_cast<double>(local_.capacity_bytes());
+  const double bursts = std::min(static_cast<double>(pages * kMaxRecordBytes),
+                                 tuning::kMaxBurstReserveShare * capacity);
+  return std::llround(tuning::kMinLocalSpareShare * capacity +
+                      bursts * ramp(pool_free_share, tuning::kTakeBackBelowFreeShare,
+                                    2 * tuning::kTakeBackBelowFreeShare));
+}
+
+// Pages that are on their way to the pool still take their room, so in a storm they leave earlier.
+int64_t Demoter::storm_lead_bytes() const {
+  const uint64_t lead = std::min(chosen_bytes_.get(loop_.now()),
+                                 local_.capacity_bytes() / tuning::kMaxStormLeadDivisor);
+  return pool_room_.is_tight()
+             ? 0
+             : std::llround(static_cast<double>(lead) *
+                            ramp(bytes_per_second(), tuning::kRateToLead, 2 * tuning::kRateToLead));
 }
 
 double Demoter::bytes_per_second() const {

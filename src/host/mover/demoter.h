@@ -41,6 +41,8 @@ class Demoter {
   struct Candidate;
 
   Task<> demotion_loop();
+  int64_t burst_reserve_bytes(double pool_free_share) const;
+  int64_t storm_lead_bytes() const;
   double bytes_per_second() const;
   bool is_in_storm() const { return bytes_per_second() >= tuning::kRateToDemoteAll; }
   uint64_t batch_bytes() const;

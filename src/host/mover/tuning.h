@@ -39,6 +39,13 @@ constexpr double kMaxLocalSpareShare = 0.15;
 constexpr double kRoomyPoolFreeShare = 0.4;
 // With less than this share of the pool free, a host that has room takes its pages back.
 constexpr double kTakeBackBelowFreeShare = 0.1;
+// Room is also kept for each memory guest to swap out this part of its memory at once, which is 1
+// GiB at Kestrel, and up to this share of local NVM for them all. Pages make way for it slowly
+// enough to be chosen well. A new guest is noticed within the interval.
+constexpr uint64_t kMemoryPerBurst = 16;
+constexpr double kMaxBurstReserveShare = 0.2;
+constexpr double kBurstReserveFillRate = 24 * kMiB;
+constexpr Duration kBurstReserveCheckInterval = 1s;
 // Pages are demoted from among this share of the local ones, the coldest. A smaller share would
 // choose better, and read more extents for each batch.
 constexpr double kColdPageShare = 0.25;
@@ -50,6 +57,9 @@ constexpr double kBehindToDemoteAll = 0.6;
 constexpr double kRateToHasten = 32 * kMiB;
 constexpr double kRateToDemoteAll = 64 * kMiB;
 constexpr Duration kDemotionRateTime = 250ms;  // Over which that rate is measured.
+// From this rate on, demotion runs ahead by up to that time's bytes, or this part of local NVM.
+constexpr double kRateToLead = 128 * kMiB;
+constexpr uint64_t kMaxStormLeadDivisor = 8;
 // A batch takes its extents from among this many random ones, or the second at that full rate.
 constexpr size_t kDemoterCandidates = 32;
 constexpr size_t kHastyDemoterCandidates = 8;
@@ -61,7 +71,7 @@ constexpr uint64_t kMaxDemotionBatchBytes = 2 * kMiB;
 constexpr uint64_t kMinBlocksToTrim = 4;
 // The extents that pages are being demoted from are held in memory. More would overlap more
 // uploads.
-constexpr uint64_t kMaxDemotionBytes = 64 * kMiB;
+constexpr uint64_t kMaxDemotionBytes = 128 * kMiB;
 // Before the next attempt, while the pool takes no uploads.
 constexpr Duration kDemoterRetryDelay = 20ms;
 // A demotion is given up once attempts to store its catalog have failed for this long. That is time

@@ -73,7 +73,10 @@ uint32_t EvictionThrottle::victims_wanted(bool stalled) const {
   const int64_t most = max_spare();
   const int64_t spare = frames_.vacant() + victims_;
   const int64_t awaited = std::min<int64_t>(awaited_, most / 2);
-  if (victims_ >= window_.share() + (stalled ? 2 * batch() : 0)) return 0;
+  // Under overload more victims would only wait longer for room.
+  const uint32_t share =
+      backpressure_.is_overloaded() ? std::min(window_.share(), batch()) : window_.share();
+  if (victims_ >= share + (stalled ? 2 * batch() : 0)) return 0;
   if (!stalled && spare - awaited >= headroom_.low(most / 2)) return 0;
   const int64_t goal = stalled ? most : headroom_.high(most / 2) + awaited;
   return std::clamp<int64_t>(std::min(goal - spare, most - victims_), 0, batch());

@@ -75,6 +75,7 @@ Task<> Evictor::evict(std::vector<PageNo> pages) {
   throttle_.on_victims_chosen(pages.size());
   on_frames_changed_();
   std::vector<Victim> victims;
+  victims.reserve(pages.size());
   for (const PageNo page : pages) {
     // A page that has come back once is likely to again, and LZ4 is several times quicker to
     // unpack.
@@ -87,6 +88,7 @@ Task<> Evictor::evict(std::vector<PageNo> pages) {
   ++batches_on_workers_;
   co_await workers_.offload([&] {
     take_snapshots(victims, untouched(pages, max_spared), salt);
+    join_records(victims);
     check_local_copies(victims);
   });
   --batches_on_workers_;
@@ -95,6 +97,7 @@ Task<> Evictor::evict(std::vector<PageNo> pages) {
   // The pages that must wait for the pool are dealt with apart, so that the others do not wait too.
   std::vector<Victim> ready;
   std::vector<Victim> unchecked;
+  ready.reserve(victims.size());
   for (Victim& victim : victims) {
     const bool needs_check = victim.outcome == Victim::Outcome::unchanged &&
                              !victim.has_good_copy && backpressure_.is_in_pool(victim.page);
@@ -104,6 +107,18 @@ Task<> Evictor::evict(std::vector<PageNo> pages) {
   if (unchecked.empty()) co_return;
   co_await check_pool_copies(unchecked);
   settle(unchecked, chosen);
+}
+
+void Evictor::join_records(std::span<Victim> victims) {
+  auto changed = victims | std::views::filter([](const Victim& victim) {
+                   return victim.outcome == Victim::Outcome::changed;
+                 });
+  std::vector<ByteView> records;
+  uint64_t bytes = 0;
+  for (const Victim& victim : changed) bytes += records.emplace_back(victim.sealed.record).size();
+  if (bytes < JoinedRecords::kMinBytes) return;
+  const auto batch = std::make_shared<JoinedRecords>(records);
+  for (Victim& victim : changed) victim.sealed.batch = batch;
 }
 
 // On a worker, with one batch of reads.
@@ -130,6 +145,7 @@ Task<> Evictor::check_pool_copies(std::span<Victim> victims) {
 void Evictor::settle(std::span<Victim> victims, Time chosen) {
   std::vector<SealedPage> local;
   std::vector<SealedPage> in_pool;
+  local.reserve(victims.size());
   for (Victim& victim : victims) {
     const bool was_spared = victim.outcome == Victim::Outcome::touched;
     spare_credit_ = std::min(spare_credit_ + (was_spared ? -1 : tuning::kSparesPerEviction),
@@ -328,7 +344,8 @@ Task<> Evictor::discard_loop() {
   for (;;) {
     while (to_discard_.empty()) co_await saved_.wait();
     // Wait for a batch: a guest that is out of frames would fault once for each single frame.
-    const Time latest = loop_.now() + throttle_.typical_swap_out();
+    const Time latest =
+        loop_.now() + std::min(throttle_.typical_swap_out(), tuning::kSlowSwapOutTime);
     while (to_discard_.size() < std::min(throttle_.victims(), throttle_.batch()) &&
            loop_.now() < latest) {
       co_await saved_.wait(latest);

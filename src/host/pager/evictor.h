@@ -67,6 +67,7 @@ class Evictor {
   std::vector<PageNo> untouched(std::span<const PageNo> pages, uint32_t max_spared) const;
   void take_snapshots(std::span<Victim> victims, std::span<const PageNo> idle, uint32_t salt) const;
   void take_snapshot(Victim& victim, ByteView bytes, uint32_t salt) const;
+  static void join_records(std::span<Victim> victims);
   void check_local_copies(std::span<Victim> victims) const;
   Task<> check_pool_copies(std::span<Victim> victims);
   void settle(std::span<Victim> victims, Time chosen);

@@ -165,5 +165,13 @@ TEST_F(OverloadedPool, CarriesOnWhenANodesDiskTurnsSlow) {
   expect_fair_service(0.6);
 }
 
+// A host gets to upload a segment every 0.6 s.
+TEST_F(OverloadedPool, KeepsGuestsGoingBetweenTwoSegments) {
+  limit_intake();
+  flood(10);
+  world.run_for(2s);
+  for (const FloodedHost& host : hosts) EXPECT_LT(seconds(host.longest_wait), 0.3);
+}
+
 }  // namespace
 }  // namespace tierswap

@@ -50,7 +50,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   bool is_zero(PageNo page) const override;
   bool is_unreachable(PageNo page) const override;
   bool is_readable(PageNo page) const override;
-  bool is_out_of_space() const override { return writer_.has_waiting_writers(); }
+  bool is_out_of_space() const override { return writer_.has_waiting_writers() || is_overloaded(); }
   bool is_overloaded() const override { return writer_.is_overloaded(); }
 
   void record_as_memory() override;

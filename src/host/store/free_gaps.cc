@@ -66,6 +66,7 @@ std::vector<Gap> gaps_between(ExtentId extent, ByteView image, std::vector<Occup
 std::optional<Gap> FreeGaps::take(uint32_t length) {
   const auto best = by_size_.lower_bound(length);
   if (best == by_size_.end()) return {};
+  bytes_ -= best->first;
   return std::move(by_size_.extract(best).mapped());
 }
 
@@ -75,6 +76,7 @@ std::vector<Gap> FreeGaps::take_all_of(ExtentId extent) {
     const auto here = at++;
     if (here->second.extent == extent) taken.push_back(std::move(by_size_.extract(here).mapped()));
   }
+  for (const Gap& gap : taken) bytes_ -= gap.size();
   return taken;
 }
 

@@ -50,17 +50,22 @@ inline uint32_t usable_bytes(const Gap& gap, uint32_t length) {
 
 class FreeGaps {
  public:
-  void add(Gap gap) { by_size_.emplace(gap.size(), std::move(gap)); }
+  void add(Gap gap) {
+    bytes_ += gap.size();
+    by_size_.emplace(gap.size(), std::move(gap));
+  }
   // Removes the smallest gap that the record fits, which keeps large gaps for large records.
   std::optional<Gap> take(uint32_t length);
   std::vector<Gap> take_all_of(ExtentId extent);
 
+  uint64_t bytes() const { return bytes_; }
   bool fits(uint32_t length) const { return by_size_.lower_bound(length) != by_size_.end(); }
   // The room for records of this length. It stops counting at `enough`.
   uint64_t room_for(uint32_t length, uint64_t enough) const;
 
  private:
   std::multimap<uint32_t, Gap> by_size_;
+  uint64_t bytes_ = 0;
 };
 
 }  // namespace tierswap

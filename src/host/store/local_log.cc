@@ -27,7 +27,7 @@ LocalLog::LocalLog(Machine machine, Journal& journal, Index& index, IndexWriter&
       no_progress_timer_(machine.loop),
       filled_(machine.loop) {
   index_.on_extent_emptied = [this](ExtentId id) { free_if_closed(id); };
-  journal_.on_extents_freed([this] { writers_.check_room(); });
+  journal_.on_extents_freed([this] { on_more_room(); });
 }
 
 void LocalLog::claim_extents(const std::set<ExtentId>& live_again) {
@@ -42,6 +42,9 @@ void LocalLog::claim_extents(const std::set<ExtentId>& live_again) {
 
 bool LocalLog::append(Writer writer, VmState& vm, PageNo page, Version version, ByteView record) {
   const uint32_t length = record.size();
+  if (writer == Writer::guest && ready_bytes() < paced_bytes() && has_room_for(length) &&
+      !pacer_.try_take(vm.id(), length, ready_bytes()))
+    return false;
   std::optional<Gap> gap = take_gap(writer, length);
   if (writer == Writer::guest) {
     unplaced_length_ = gap ? 0 : length;
@@ -71,6 +74,52 @@ bool LocalLog::append(Writer writer, VmState& vm, PageNo page, Version version, 
     if (--open.gaps == 0) scope_.spawn(close(id));
   }
   return true;
+}
+
+// Whole blocks have no edges or surroundings to keep.
+bool LocalLog::append_batch(VmState& vm, std::span<const SealedPage> pages) {
+  JoinedRecords* batch = pages[0].batch.get();
+  const auto is_in_batch = [batch](const SealedPage& one) { return one.batch.get() == batch; };
+  if (!batch || batch->blocks.empty() || batch->count != pages.size() ||
+      !std::ranges::all_of(pages, is_in_batch) || ready_bytes() < paced_bytes() ||
+      is_down_to_reserve())
+    return false;
+  std::optional<Gap> gap = take_gap(Writer::guest, pages[0].record.size());
+  if (!gap) return false;
+  const ExtentId id = gap->extent;
+  uint32_t offset = round_up(gap->begin, kBlockSize);
+  const uint32_t end = offset + batch->blocks.size();
+  if (end + kMaxRecordBytes > gap->end) {
+    gaps_.add(std::move(*gap));
+    return false;
+  }
+  Extent& extent = open_.at(id).extent;
+  extent.wasted_bytes += end - gap->begin - batch->record_bytes;
+  gaps_.add({.extent = id,
+             .begin = end,
+             .end = gap->end,
+             .after = std::move(gap->after),
+             .last_block = std::move(gap->last_block)});
+  journal_.write_summed({journal_.offset_of(id) + offset, std::exchange(batch->blocks, {})},
+                        batch->sum);
+  for (const SealedPage& one : pages) {
+    const uint32_t length = one.record.size();
+    index_writer_.set_entry(vm, one.page, {one.version, PageLocation::local(id, offset, length)});
+    note_record(extent, {vm.id(), one.page});
+    note_written(length);
+    offset += length;
+  }
+  unplaced_length_ = 0;
+  return true;
+}
+
+uint64_t LocalLog::free_extent_bytes() const {
+  return excess(journal_.free_extents(), tuning::kCleanerReserveExtents) * extent_bytes();
+}
+
+uint64_t LocalLog::paced_bytes() const {
+  return is_paced_ ? std::min(nvm_.size() / tuning::kPacedRoomDivisor, tuning::kMaxPacedRoomBytes)
+                   : 0;
 }
 
 // A new page makes the index grow, which takes whole extents. So guests also wait while the journal
@@ -106,7 +155,12 @@ Task<> LocalLog::reopen(ExtentId id, std::vector<Gap> gaps, std::vector<PageRef>
   Extent extent{.id = id};
   for (const PageRef page : pages) note_record(extent, page);
   open(std::move(extent), std::move(gaps));
+  on_more_room();
+}
+
+void LocalLog::on_more_room() {
   writers_.check_room();
+  if (ready_bytes() >= paced_bytes()) pacer_.release();
 }
 
 // The oldest extents make way, since the gaps that they have left are those that no record wants.
@@ -158,6 +212,10 @@ void LocalLog::note_record(Extent& extent, PageRef page) {
 
 Task<bool> LocalLog::wait_for_room(VmId vm, Deadline timeout) {
   rare_path<"host: a swap-out waits for room">();
+  if (pacer_.has_used_share(vm)) {
+    co_await pacer_.wait();
+    co_return true;
+  }
   const Time end = no_progress_timer_.earliest_end(timeout);
   if (loop_.now() >= end) co_return false;
   co_await writers_.wait(vm, timeout.began, end);
@@ -224,16 +282,18 @@ uint64_t LocalLog::headroom_bytes() const {
 }
 
 // Nothing is short until half of the headroom has gone, so that several extents are opened with one
-// commit. A part of it must fit the largest records, whatever the recent ones were like.
+// commit. A part of it must fit the largest records, whatever the recent ones were like. Swap-outs
+// are not paced while the cleaner can find room.
 LocalLog::Shortage LocalLog::shortage() const {
   const uint32_t free = journal_.free_extents();
-  const uint64_t in_extents = excess(free, tuning::kCleanerReserveExtents) * extent_bytes();
+  const uint64_t in_extents = free_extent_bytes();
   const auto lack_of = [&](uint32_t length, uint64_t wanted) {
     const uint64_t room = in_extents + gaps_.room_for(length, wanted);
     return Shortage{2 * room < wanted ? wanted - room : 0, length};
   };
   const uint32_t mean = round_up(std::lround(mean_length_), kRecordAlignment);
-  const auto usual = lack_of(std::max(mean, unplaced_length_), headroom_bytes());
+  const auto usual =
+      lack_of(std::max(mean, unplaced_length_), std::max(headroom_bytes(), 3 * paced_bytes()));
   if (usual.bytes > 0 && free > 0) return usual;
   if (free < tuning::kCleanerReserveExtents) return {extent_bytes(), extent_bytes()};
   return lack_of(kMaxRecordBytes, headroom_bytes() / tuning::kLargeRecordHeadroomDivisor);

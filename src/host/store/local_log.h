@@ -18,6 +18,8 @@
 #include "host/index/index_writer.h"
 #include "host/store/free_gaps.h"
 #include "host/store/wait_queue.h"
+#include "host/store/write_pacer.h"
+#include "host/swap/sealed_page.h"
 #include "io/deadline.h"
 
 namespace tierswap {
@@ -58,11 +60,17 @@ class LocalLog {
   // Adds the record, and the change that points the page to it, to the journal's next commit.
   // Returns false, with nothing changed, if there is no room.
   bool append(Writer writer, VmState& vm, PageNo page, Version version, ByteView record);
+  // The same for all of a guest's pages, without a copy. It succeeds only if they are a whole batch
+  // whose records are joined, and if the gap that the first would go into takes them all.
+  bool append_batch(VmState& vm, std::span<const SealedPage> pages);
   // Returns false once the write timeout has expired. Otherwise there may be room now.
   Task<bool> wait_for_room(VmId vm, Deadline timeout);
   bool has_waiting_writers() const { return !writers_.empty(); }
   // Whether room comes more slowly than swap-outs do. Optional work then stops.
-  bool is_overloaded() const { return writers_.is_standing(); }
+  bool is_overloaded() const { return writers_.is_standing() || pacer_.is_standing(); }
+  // The demoter says whether it is making room, and has fallen far behind. Swap-outs are then
+  // paced.
+  void set_paced(bool is_paced) { is_paced_ = is_paced; }
   Duration longest_wait(VmId vm) const { return writers_.longest_wait(vm); }
   // The write timeout runs only while this does. The movers report their successes and failures.
   NoProgressTimer& no_progress_timer() { return no_progress_timer_; }
@@ -113,6 +121,10 @@ class LocalLog {
   };
 
   bool has_room_for(uint32_t length) const;
+  uint64_t free_extent_bytes() const;  // Without the cleaner's reserve.
+  uint64_t ready_bytes() const { return free_extent_bytes() + gaps_.bytes(); }
+  uint64_t paced_bytes() const;  // Pacing starts below this many ready bytes.
+  void on_more_room();
   std::optional<Gap> take_gap(Writer writer, uint32_t length);
   void open(Extent extent, std::vector<Gap> gaps);
   void note_record(Extent& extent, PageRef page);
@@ -141,6 +153,8 @@ class LocalLog {
   bool fails_every_read_ = false;
   std::minstd_rand random_;
   WaitQueue writers_;
+  bool is_paced_ = false;
+  WritePacer pacer_{loop_};
   NoProgressTimer no_progress_timer_;
   Signal filled_;
   Scope scope_;

@@ -95,6 +95,9 @@ Task<Result<size_t>> PageWriter::store(VmState& vm, std::span<const SealedPage> 
 
 size_t PageWriter::append(VmState& vm, std::span<const SealedPage> pages) {
   size_t count = 0;
+  const bool fits_quota =
+      vm.used_pages() + vm.incoming_pages + pages.size() <= vm.spec.quota_bytes() / kPageSize;
+  if (fits_quota && local_.append_batch(vm, pages)) return pages.size();
   for (const SealedPage& one : pages) {
     if (exceeds_quota(vm, one.page) || (count > 0 && index_writer_.next_commit_is_full()) ||
         !local_.append(LocalLog::Writer::guest, vm, one.page, one.version, one.record)) {

@@ -30,6 +30,15 @@ constexpr double kMinGapDivisor = 4;
 // sample gives a better estimate, and costs 16 bytes of memory a page.
 constexpr size_t kExtentSamplePages = 24;
 
+// While the demoter is far behind, the last of the room is paced: this part of the NVM, up to the
+// maximum. It should hold a few segments.
+constexpr uint64_t kPacedRoomDivisor = 32;
+constexpr uint64_t kMaxPacedRoomBytes = 16 * kMiB;
+// A paced swap-out waits this long at most, and each interval costs a commit. It may use this part
+// of the room, so a pause of the pool for a second slows guests down about fourfold.
+constexpr Duration kPacingInterval = 25ms;
+constexpr uint64_t kPacingIntervalsPerRoom = 32;
+
 // A shard is overloaded once swap-outs have been waiting for room for the first time, with no break
 // as long as the second. Room comes in batches, so the queue empties briefly even then.
 constexpr Duration kOverloadedAfter = 200ms;

@@ -1,0 +1,102 @@
+// What a host does for a storm of its memory guests: it keeps room, and stores batches whole.
+#include <gtest/gtest.h>
+
+#include "host/shard/shard.h"
+#include "pool/manager/test_pool.h"
+
+namespace tierswap {
+namespace {
+
+struct StormingHost : testing::Test {
+  static constexpr PageNo kBatchPages = 16;
+  static constexpr PageNo kNvmPages = 128 * kMiB / kPageSize;
+
+  StormingHost() { start(); }
+  ~StormingHost() override { computer.kill(); }
+
+  void start() {
+    vms.clear();
+    shard.emplace(
+        computer.machine(), ShardOptions{.cluster = "test", .secret = "secret", .overbook = 4},
+        Shard::Callbacks{[this](const VmBackends& opened) { vms.push_back(opened.memory); },
+                         [](SwapSpace&) {}});
+    ASSERT_TRUE(world.run(shard->start()));
+  }
+  MemoryBackend& add_vm(const std::string& name, uint64_t bytes) {
+    pb::VmSpec spec;
+    spec.set_name(name);
+    spec.set_size_bytes(bytes);
+    spec.set_quota_bytes(bytes);
+    spec.set_is_memory(true);
+    EXPECT_TRUE(world.run(shard->add_vm(spec)));
+    return vms.back();
+  }
+  static PackedPage contents_of(PageNo page) { return {TestOwner::contents(page, kPageSize)}; }
+  static std::vector<SealedPage> joined_batch(MemoryBackend& vm, PageNo first) {
+    std::vector<SealedPage> pages;
+    for (PageNo page = first; page < first + kBatchPages; ++page)
+      pages.push_back(vm.batches.seal(page, contents_of(page), 0));
+    std::vector<ByteView> records;
+    for (const SealedPage& one : pages) records.push_back(one.record);
+    const auto batch = std::make_shared<JoinedRecords>(records);
+    for (SealedPage& one : pages) one.batch = batch;
+    return pages;
+  }
+  void store(MemoryBackend& vm, std::span<const SealedPage> pages) {
+    while (!pages.empty()) {
+      const Result<size_t> stored = world.run(vm.batches.swap_out(pages, world.now() + 1s));
+      ASSERT_TRUE(stored) << "page " << pages[0].page;
+      pages = pages.subspan(*stored);
+    }
+  }
+  void fill(MemoryBackend& vm, PageNo pages) {
+    for (PageNo first = 0; first < pages && !HasFailure(); first += kBatchPages)
+      store(vm, joined_batch(vm, first));
+  }
+
+  TestPool pool{2, 1 * kGiB};
+  sim::World& world = pool.world;
+  sim::Computer computer{world, "host/0", kNvmPages* kPageSize};
+  std::deque<MemoryBackend> vms;
+  std::optional<Shard> shard;
+};
+
+// Every third batch has lost a page, as when its guest stores to it, and goes in record by record.
+TEST_F(StormingHost, KeepsJoinedAndSingleRecordsThroughALossOfPower) {
+  constexpr PageNo kPages = 60 * kBatchPages;
+  MemoryBackend& vm = add_vm("vm", 16 * kMiB);
+  int stored_whole = 0;
+  for (PageNo first = 0; first < kPages; first += kBatchPages) {
+    std::vector<SealedPage> pages = joined_batch(vm, first);
+    std::erase_if(pages, [](const SealedPage& one) { return one.page % (3 * kBatchPages) == 5; });
+    store(vm, pages);
+    stored_whole += pages[0].batch->blocks.empty() ? 1 : 0;
+  }
+  EXPECT_GE(stored_whole, 30);
+  computer.lose_power();
+  shard.reset();
+  computer.boot();
+  start();
+  for (PageNo page = 0; page < kPages; ++page) {
+    const auto read = world.run(vms[0].space.swap_in(page, Need::read));
+    ASSERT_TRUE(read);
+    EXPECT_EQ(read->contents.bytes, page % (3 * kBatchPages) == 5 ? "" : contents_of(page).bytes);
+  }
+}
+
+TEST_F(StormingHost, MakesRoomForTheBurstOfANewGuestBeforehand) {
+  fill(add_vm("tenant", 128 * kMiB), kNvmPages * 8 / 10);
+  MemoryBackend& newcomer = add_vm("newcomer", 16 * 24 * kMiB);
+  world.run_for(5s);
+  for (const uint32_t node : {0, 1}) pool.kill(node);
+  fill(newcomer, 24 * kMiB / kPageSize);
+}
+
+TEST_F(StormingHost, KeepsNoRoomForAGuestThatHasHadItsBurst) {
+  fill(add_vm("tenant", 384 * kMiB), kNvmPages * 3 / 4);
+  world.run_for(5s);
+  EXPECT_EQ(shard->status().vms(0).pool_pages(), 0);  // NOLINT(*-optional-access)
+}
+
+}  // namespace
+}  // namespace tierswap

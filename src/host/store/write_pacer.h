@@ -1,0 +1,40 @@
+// Slows swap-outs down as local NVM runs out of room, so that they never stop for long. The pool
+// makes room a segment at a time, and none while a failure is being noticed. Without pacing, guests
+// would take each portion at once, and then stand still until the next.
+//
+// In each interval the VMs may fill a fixed part of the room that is ready, in equal shares. So the
+// room settles where guests take it as fast as it comes, and a VM that seldom writes never waits.
+// The local tier owns it, and only the shard's loop may use it.
+#pragma once
+
+#include <map>
+
+#include "base/ids.h"
+#include "io/signal.h"
+
+namespace tierswap {
+
+class WritePacer {
+ public:
+  explicit WritePacer(Loop& loop) : loop_(loop), has_room_(loop) {}
+
+  // Counts the bytes against the VM's share, unless it has used that up.
+  bool try_take(VmId vm, uint64_t bytes, uint64_t room);
+  bool has_used_share(VmId vm) const;
+  // Until the next interval, or until release() says that room is plentiful again.
+  Task<> wait() { return has_room_.wait(interval_end_); }
+  void release() { has_room_.notify(); }
+  // Whether it has held back writes in each interval, for longer than a burst explains.
+  bool is_standing() const;
+
+ private:
+  Loop& loop_;
+  Signal has_room_;
+  Time interval_end_ = Time::min();
+  uint64_t share_ = 0;
+  std::map<VmId, uint64_t> taken_;  // In this interval.
+  Time holding_since_;
+  Time holding_until_ = Time::min();
+};
+
+}  // namespace tierswap

@@ -1,0 +1,37 @@
+#include "host/store/write_pacer.h"
+
+#include <gtest/gtest.h>
+
+#include "host/store/tuning.h"
+#include "sim/computer.h"
+
+namespace tierswap {
+namespace {
+
+TEST(WritePacer, SharesTheLastRoomOutOverSecondsAndLetsACalmVmPass) {
+  sim::World world(1);
+  WritePacer pacer(world.loop);
+  uint64_t room = 8 * kMiB;
+  const auto write = [&](uint64_t vm) {
+    const bool may_write = pacer.try_take(VmId{vm}, kPageSize, room);
+    room -= may_write ? kPageSize : 0;
+    return may_write;
+  };
+  for (const Time end = world.now() + 2s; world.now() < end;) {
+    std::array<int, 4> pages{};
+    for (uint64_t vm = 0; vm < pages.size(); ++vm) {
+      while (write(vm)) ++pages[vm];
+    }
+    EXPECT_GT(pages[0], 0);
+    EXPECT_EQ(pages[0], pages[3]);
+    EXPECT_TRUE(write(9));
+    ASSERT_GT(room, 64 * kKiB);
+    world.run(pacer.wait());
+  }
+  EXPECT_TRUE(pacer.is_standing());
+  world.run_for(100ms);
+  EXPECT_FALSE(pacer.is_standing());
+}
+
+}  // namespace
+}  // namespace tierswap

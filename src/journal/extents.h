@@ -39,6 +39,7 @@ class Extents {
     claimed_[std::to_underlying(id)] = true;
     return !was_claimed;
   }
+  void unclaim_all() { claimed_.assign(count(), false); }
   void free_unclaimed(uint32_t first, uint32_t limit) {
     for (uint32_t i = first; i < count() && i - first < limit; ++i) {
       if (!claimed_[i]) give_back(ExtentId{i});

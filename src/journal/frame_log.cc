@@ -234,4 +234,13 @@ std::vector<ExtentId> FrameLog::trim(LogPosition start) {
   return unused;
 }
 
+// An extent may have been trimmed and used again, so its last place in the chain counts.
+void FrameLog::forget_before(LogPosition start) {
+  const auto first = std::find(chain_.rbegin(), chain_.rend(), start.extents);
+  ensure(first != chain_.rend(), "the log starts within what has been replayed");
+  chain_.erase(chain_.begin(), std::prev(first.base()));
+  extents_.unclaim_all();
+  for (const ExtentPair extents : std::exchange(chain_, {})) extend_to(extents);
+}
+
 }  // namespace tierswap

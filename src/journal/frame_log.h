@@ -79,6 +79,9 @@ class FrameLog {
                   std::vector<Surroundings>& surroundings);
   // Forgets what lies before `start`, and returns the extents that held it.
   std::vector<ExtentId> trim(LogPosition start);
+  // The same during a replay that began before the log was trimmed. Only the extents that remain
+  // are claimed afterwards.
+  void forget_before(LogPosition start);
 
   LogPosition end() const { return end_; }
   uint32_t extent_count() const { return chain_.size() * extents_per_step(); }

@@ -43,7 +43,7 @@ class Journaled {
   // Returns once the changes that are put off come to about this many bytes, or to exactly none.
   // checkpoint_bytes() need not count those.
   virtual Task<> await_loading(uint64_t /*max_bytes*/) { co_return; }
-  // By then the checkpoint that the replay started at is complete.
+  // By then the checkpoint that the replay started at is complete. It may be called again.
   virtual Task<> end_loading() { co_return; }
   // Called after that, before the changes of each commit. The replay has two such commits at most.
   virtual void begin_replayed_commit() {}
@@ -78,6 +78,11 @@ class Journal {
   };
 
   Journal(Machine machine, Journaled& state, Options options);
+
+  // Optional, before open(): replays the log while another process is still appending to it, and
+  // returns once it has caught up. It writes nothing. When that process has ended, open() replays
+  // only the rest. If that fails the disk may still be good, so try again with a new journal.
+  Task<Result<>> follow();
 
   // A node starts with these four calls, in this order. Only the last one writes to the disk.
   //
@@ -162,7 +167,17 @@ class Journal {
   uint64_t written_bytes() const { return written_bytes_; }
 
  private:
+  // The last two commits that have been read, and are not applied yet.
+  struct Tail {
+    std::optional<FrameLog::Entry> previous;
+    std::optional<FrameLog::Entry> last;
+  };
+
   // replay.cc
+  Task<Result<>> read_layout();
+  void begin_replay();
+  Task<Result<Tail>> replay_up_to_tail();
+  Task<Result<>> replay_after_following();
   Task<Result<>> replay();
   bool may_be_lost_to_damage(CommitCounter counter) const;
   std::unexpected<Error> refuse_broken_log(std::string_view finding) const;
@@ -228,6 +243,7 @@ class Journal {
       whole_checkpoint_start_;  // Of the last checkpoint that the replay found complete.
   std::optional<FrameLog::Entry> torn_commit_;  // Dropped for bad data, but kept until start().
   std::vector<NvmWrite> rewrites_;              // For start(): the repairs and the last commit.
+  std::optional<pb::Superblock> followed_;      // As follow() found it.
   std::vector<ExtentId> last_written_;
   uint64_t written_bytes_ = 0;
   std::function<void()> on_extents_freed_;

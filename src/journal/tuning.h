@@ -42,6 +42,11 @@ constexpr uint64_t kUrgentCheckpointBytesPerCommit = 4 * kMiB;
 // A replay stops reading while its state has put off more changes than this.
 constexpr uint64_t kMaxLoadingBacklogBytes = 16 * kMiB;
 
+// A follower reads what has been appended during its last round. It has caught up once a round is
+// this short, and gives up catching a writer that is faster after this many.
+constexpr Duration kCaughtUpRoundTime = 10ms;
+constexpr int kMaxFollowingRounds = 16;
+
 // How many extents a start sorts into used and free before waiting reads get their turn.
 constexpr uint32_t kFreedExtentsPerYield = 1 << 17;
 

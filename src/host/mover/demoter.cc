@@ -48,8 +48,11 @@ Demoter::Demoter(Loop& loop, Index& index, LocalLog& local, const PoolRoom& pool
       promoter_(promoter),
       stats_(stats),
       hand_(loop.random()) {
-  local_.no_progress_timer().count_as_progress(
-      [&pool_room, &uploader] { return pool_room.has_slow_call() || uploader.is_pool_busy(); });
+  // Waiting for the pool is no progress if it ends in a refusal.
+  local_.no_progress_timer().count_as_progress([this] {
+    return !was_refused_ && !pool_room_.is_full() &&
+           (pool_room_.has_slow_call() || uploader_.is_pool_busy());
+  });
   scope_.spawn(demotion_loop());
 }
 
@@ -264,7 +267,8 @@ Task<uint64_t> Demoter::store_in_pool(std::vector<MovedRecord> records) {
   const uint64_t whole_blocks = trims ? wanted - wanted % block : wanted;
   for (; bytes > whole_blocks; records.pop_back())
     bytes -= records.back().bytes.size() + summary_bytes(1);
-  std::ignore = co_await uploader_.upload(records, loop_.now(), false, written);
+  const Result<> uploaded = co_await uploader_.upload(records, loop_.now(), false, written);
+  was_refused_ = failed_with(uploaded, Code::no_space);
   co_return written;
 }
 

@@ -63,6 +63,7 @@ class Demoter {
   uint32_t
       hand_;  // The place of the last candidate among the closed extents, as a fraction of 2^32.
   bool is_hurried_ = false;
+  bool was_refused_ = false;  // The last upload, for lack of room.
   FadingSum chosen_bytes_{tuning::kDemotionRateTime};
   uint64_t leaving_bytes_ = 0;
   size_t extents_in_memory_ = 0;

@@ -173,5 +173,16 @@ TEST_F(OverloadedPool, KeepsGuestsGoingBetweenTwoSegments) {
   for (const FloodedHost& host : hosts) EXPECT_LT(seconds(host.longest_wait), 0.3);
 }
 
+// The hosts' uploads keep queueing for permits, only to find no room.
+TEST(FullPool, RefusesWritesAlthoughItIsBusy) {
+  TestPool pool(2, 8 * kMiB);
+  std::deque<FloodedHost> hosts;
+  while (hosts.size() < 3) hosts.emplace_back(pool.world, hosts.size());
+  for (auto& it : pool.nodes) it.computer.port.receiving.bytes_per_second = 4 * kMiB;
+  for (FloodedHost& host : hosts) host.guest.spawn(host.flood(10'000));
+  pool.world.run_for(25s);
+  for (const FloodedHost& host : hosts) EXPECT_GT(host.refused, 0);
+}
+
 }  // namespace
 }  // namespace tierswap

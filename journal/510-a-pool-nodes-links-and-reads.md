@@ -63,3 +63,15 @@ All reads were done, so what is missing is changed pages. Beside refills the cau
 **The price is that reads now go before the loop.** A node gives real-time priority to at most half as many threads as it has cores. But four nodes that share 12 cores have 24, and their loops starve.
 With ordinary threads, four nodes on ten cores had loops that waited 25 to 29%, though those runs did not finish in their 50 s. Nodes that share a machine should have separate cores, or a lower `threads`.
 Real-time priority for the loop too, or six ordinary threads, are the next things to try.
+
+## Real-time priority was taken out again
+
+Single runs on the idle VM, with the ledger.
+
+| | Done | Probe p99 | Hosts' read p99 | Busiest thread |
+|---|---|---|---|---|
+| 100 hosts, two nodes, six real-time threads | 1.00 | 0.50 ms | 1.9 ms | 41% |
+| **The same with ordinary threads** | 1.00 | 1.2 ms | 2.2 ms | 38% |
+| **200 hosts of 16 MiB, four nodes, ordinary threads** | 1.00 | 13 ms | 109 ms | 31% |
+
+So the priority gains 0.7 ms at p99 while a node has cores to spare, and cost it nearly half of its work, above, when it had not. That run was before the ledger, and was not repeated.

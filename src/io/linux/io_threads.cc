@@ -6,8 +6,6 @@
 #include <set>
 #include <thread>
 
-#include "io/linux/cores.h"
-#include "io/linux/real_time.h"
 #include "io/linux/tls_context.h"
 #include "io/linux/tuning.h"
 
@@ -141,10 +139,6 @@ Result<IoThreads> IoThreads::start(LinuxLoop& loop, const TlsFiles& files, Traff
     auto keys = TlsKeys::load(files, make_tls_context);
     if (!keys) return fail(keys);
     started.threads_.push_back(std::make_shared<Thread>(std::move(*keys), traffic));
-    // A read then never waits for the end of a bulk thread's time slice (journal/510). A flood of
-    // reads must still leave cores to the loop.
-    if (traffic == Traffic::urgent && count <= allowed_cores() / 2)
-      try_real_time_priority(started.threads_.back()->thread.native_handle());
   }
   return started;
 }

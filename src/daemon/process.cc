@@ -4,13 +4,21 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <systemd/sd-daemon.h>
 
+#include <array>
 #include <fstream>
 
+#include "daemon/tuning.h"
 #include "io/linux/fd.h"
 
 namespace tierswap {
+namespace {
+
+Fd to_waiting_parent;  // See detach_once_ready().
+
+}  // namespace
 
 Result<> exec_program(std::vector<std::string> command) {
   std::vector<char*> argv;
@@ -52,6 +60,26 @@ void shield_from_memory_pressure() {
 void announce_ready(const std::string& name) {
   spdlog::info("{} is serving", name);
   ::sd_notify(0, "READY=1");
+  if (const Fd parent = std::move(to_waiting_parent)) ::send(parent.get(), "", 1, MSG_NOSIGNAL);
+}
+
+void become_main_process() {
+  ::sd_notifyf(0, "MAINPID=%d", ::getpid());
+  ::sd_notify_barrier(0, tuning::kServiceManagerTimeout / 1us);
+}
+
+Result<> detach_once_ready() {
+  std::array<int, 2> ends{};
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    return fail_errno("cannot make a socket");
+  const Fd from_child(ends[0]);
+  to_waiting_parent = Fd(ends[1]);
+  const pid_t child = ::fork();
+  if (child <= 0) return child == 0 ? Result<>() : fail_errno("cannot fork");
+  to_waiting_parent = Fd();
+  char ready = 0;
+  ::_exit(TEMP_FAILURE_RETRY(::read(from_child.get(), &ready, 1)) == 1 ? EXIT_SUCCESS
+                                                                       : EXIT_FAILURE);
 }
 
 Task<> feed_watchdog(Loop& loop, std::function<Future<>()> other_loop_turns) {

@@ -36,6 +36,12 @@ void shield_from_memory_pressure();
 // loop that hangs is restarted. It is not fed until `other_loop_turns` has ended, if that is given.
 void announce_ready(const std::string& name);
 Task<> feed_watchdog(Loop& loop, std::function<Future<>()> other_loop_turns = {});
+// Returns once systemd knows that the end of the service's former main process is no failure.
+void become_main_process();
+
+// Forks, and returns only in the child, so call it before any thread starts. The parent exits with
+// success at announce_ready(), or with failure if the child ends first.
+Result<> detach_once_ready();
 
 // The folder of the running program, which the project's other programs are installed beside.
 std::filesystem::path program_folder();

@@ -18,14 +18,15 @@
 namespace tierswap {
 namespace {
 
-NvmFileOptions nvm_options(const StorageConfig& config) {
+NvmFileOptions nvm_options(const StorageConfig& config, bool is_in_use) {
   return {.path = nvm_path(config),
           .device = config.nvm_device,
           .size = config.nvm / kPageSize * kPageSize,
           .read_latency = std::chrono::microseconds(config.nvm_read_us),
           .write_latency = std::chrono::microseconds(config.nvm_write_us),
           .direct = config.nvm_direct,
-          .may_grow = true};
+          .may_grow = true,
+          .is_in_use = is_in_use};
 }
 
 }  // namespace
@@ -56,14 +57,15 @@ Result<BootId> this_boot(const StorageConfig& config) {
 }
 
 Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& config,
-                                      const std::string& node_name, size_t io_threads) {
+                                      const std::string& node_name, size_t io_threads,
+                                      bool is_nvm_in_use) {
   auto network = make_tls_network(loop, config.tls, {.io_threads = io_threads});
   if (!network) return fail(network);
   auto signer = make_key_signer(config.tls);
   if (!signer) return fail(signer);
   auto etcd = EtcdGateway::make(loop, config.node_etcd_options(node_name));
   if (!etcd) return fail(etcd);
-  auto nvm = open_nvm_file(loop, nvm_options(config));
+  auto nvm = open_nvm_file(loop, nvm_options(config, is_nvm_in_use));
   if (!nvm) return fail(nvm);
   note_first_mount(config);
   auto rollback_marker = open_rollback_marker(config.runtime / "witness0");

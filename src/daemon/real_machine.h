@@ -24,7 +24,8 @@ class RealMachine {
  public:
   // It blocks while it creates a new NVM file, or extends one.
   static Result<RealMachine> open(LinuxLoop& loop, const StorageConfig& config,
-                                  const std::string& node_name, size_t io_threads);
+                                  const std::string& node_name, size_t io_threads,
+                                  bool is_nvm_in_use = false);
 
   Machine machine() const {
     return {*loop_, *nvm_, *rollback_marker_, *network_, *etcd_, *signer_};

@@ -11,6 +11,8 @@ namespace tierswap::tuning {
 // torn the process down. A longer wait delays the error when a second daemon is started by mistake.
 constexpr Duration kLockWaitTimeout = 3s;
 constexpr Duration kLockPollInterval = 2ms;  // It adds to the time that a restart takes.
+// For systemd to take note of a new main process. The old one serves meanwhile.
+constexpr Duration kServiceManagerTimeout = 30s;
 
 // The metrics port asks for no certificate, so these bound what a stranger can hold open on it.
 constexpr size_t kMaxMetricsConnections = 16;

@@ -52,6 +52,9 @@ class Nvm {
   virtual bool is_new() const = 0;
   // Fails once its file has been deleted, although that can still be read.
   virtual Result<> still_exists() const { return {}; }
+  // For one that was opened while another process had it, before any write. It blocks until that
+  // process's writes have ended, and syncs them.
+  virtual Result<> lock() { return fail(Code::invalid, "this NVM cannot be taken over"); }
 
   // Any offset and length. A read that overlaps a write in flight may see parts of it.
   virtual Future<Result<Bytes>> read(uint64_t offset, uint64_t length) = 0;

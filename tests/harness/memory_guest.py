@@ -90,14 +90,14 @@ class Frees:
 class MemoryGuest:
     """Accesses go through ctypes, which lets other threads run while one waits in a fault."""
 
-    def __init__(self, path, pages, resident, is_patient=False):
+    def __init__(self, path, pages, resident, is_patient=False, memory=None):
         """A patient one tries again when the daemon says that it cannot take it for now, as the real library does."""
         self._is_patient = is_patient
         self.faults = libc.syscall(SYS_USERFAULTFD, os.O_NONBLOCK | os.O_CLOEXEC | 1)
         if self.faults < 0:
             raise unittest.SkipTest("userfaultfd is not allowed")
         self.path, self.pages, self.resident = path, pages, resident
-        self.memory = sealed_memfd(pages * PAGE)
+        self.memory = memory or sealed_memfd(pages * PAGE)
         self.notes = sealed_memfd(PAGE * (3 + 2 * ((pages - 1) // (8 * PAGE))))
         fcntl.ioctl(self.faults, UFFDIO_API, struct.pack("3Q", 0xAA, FEATURES, 0))
         self.address = map_aligned(self.memory, pages * PAGE)

@@ -61,6 +61,13 @@ def answers(uri, offset):
         return True
 
 
+def allow_large_index(cluster: Cluster) -> None:
+    # The default suits a disk that could hold these pages if they did not compress.
+    config = cluster.config(HOST)
+    config.write_text(re.sub(r"(?m)^(# )?index_memory = .*", 'index_memory = "16GiB"', config.read_text()))
+    cluster.crash(HOST)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--vms", type=int, default=30)
@@ -68,10 +75,7 @@ def main():
     options = parser.parse_args()
     print("| | Seconds | The bystander's longest wait, ms | The daemon's memory, MiB |\n|---|---|---|---|")
     with Cluster(etcd_nodes=1, host_nvm="12GiB", overbook=1000) as cluster:
-        # The default suits a disk that could hold these pages if they did not compress.
-        config = cluster.config(HOST)
-        config.write_text(re.sub(r"(?m)^(# )?index_memory = .*", 'index_memory = "16GiB"', config.read_text()))
-        cluster.crash(HOST)
+        allow_large_index(cluster)
         bystander = cluster.add_vm("bystander")
         with NbdClient(bystander) as client:
             assert client.write(0, CONTENTS) == 0

@@ -1,90 +1,103 @@
-"""Times a killed host daemon from its start to its first right answer, as its swap grows; and its CPU when idle.
+"""Reports how long guests wait while the daemon of a full Kestrel host is replaced, and while it is restarted.
 
-    python3 -m tests.measurements.restart_rows [--gib 1 2 4 8] [--rounds 3]
+    python3 -m tests.measurements.restart_rows [--vms 30] [--gib 6]
 
-TMPDIR must be on a real disk, with room for the largest size and a third more. Pages are incompressible, and
-are written in a shuffled order, 64 KiB at a time. A cold start has none of the NVM file in the page cache.
+Swap disks give the host its index, as in full_index_rows.py. As many memory guests of 16 GiB each hold 10 GiB, which a
+new daemon must adopt. To fit one machine they all map the same pages, so they only ask to free a page that they lack. A
+small guest swaps and checks its pages throughout. It needs 16 GiB of memory, and 16 GiB of TMPDIR on a real disk.
 """
 
 import argparse
 import os
 import random
+import re
+import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from tests.harness.cluster import Cluster
-from tests.harness.nbd_client import NbdClient
-from tests.harness.processes import PATIENCE_S
-from tests.measurements.fio_rows import cpu_seconds
+from tests.harness.memory_guest import PAGE, MemoryGuest, sealed_memfd
+from tests.harness.processes import is_running, wait_until
+from tests.measurements.fio_rows import print_row
+from tests.measurements.full_index_rows import HOST, allow_large_index, answers, fill
 
-HOST, GIB, RUN, WRITERS, IDLE_S = "host/0", 2**30, 2**16, 8, 20
-NOISE = os.urandom(RUN)
-
-
-def run_at(vm, offset):
-    return f"{vm:8}{offset:24}".encode() + NOISE[32:]
+GIB = 2**30
 
 
-def fill(vm, uri):
-    with NbdClient(uri) as client:
-        for offset in random.sample(range(0, client.size, RUN), client.size // RUN):
-            assert client.write(offset, run_at(vm, offset)) == 0
+def scattered_memory() -> int:
+    """Ten of every sixteen pages are present."""
+    memory = sealed_memfd(16 * GIB)
+    for offset in range(0, 16 * GIB, 16 * PAGE):
+        os.pwrite(memory, bytes(10 * PAGE), offset)
+    return memory
 
 
-def answers(vm, uri):
-    try:
-        with NbdClient(uri) as client:
-            offset = random.randrange(0, client.size, RUN)
-            assert client.read(offset, RUN) == run_at(vm, offset)
-            return True
-    except OSError:
-        return False
+def large_guest(cluster: Cluster, name: str, memory: int) -> Callable[[], None]:
+    cluster.add_vm(name, size="16GiB", quota="6GiB")
+    guest = MemoryGuest(cluster.vm(name)["memory_socket"], 16 * GIB // PAGE, 11 * GIB // PAGE, memory=memory)
+    return lambda: guest.free(guest.pages - 1)
 
 
-def forget_cached(folder):
-    for path in filter(Path.is_file, Path(folder).rglob("*")):
-        with path.open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+def small_guest(cluster: Cluster) -> Callable[[], None]:
+    cluster.add_vm("small")
+    guest, versions = MemoryGuest(cluster.vm("small")["memory_socket"], 4096, 256), [0] * 4096
+
+    def change_next_page() -> None:
+        page = random.randrange(guest.pages)
+        assert guest.read(page) == versions[page].to_bytes(PAGE)
+        versions[page] += 1
+        guest.write(page, versions[page].to_bytes(PAGE))
+
+    return change_next_page
 
 
-def restart_ms(cluster, uris, cold):
-    cluster.kill(HOST)
-    if cold:
-        forget_cached(cluster.nodes[HOST]["data"])
-    start = time.monotonic()
-    cluster.restart(HOST)
-    for vm, uri in enumerate(uris):
-        while not answers(vm, uri):
-            assert time.monotonic() < start + PATIENCE_S, cluster.logs()
-            time.sleep(0.002)
-    return round((time.monotonic() - start) * 1000)
+def longest_wait(access: Callable[[], None], done: threading.Event) -> float:
+    longest = 0.0
+    while not done.wait(0.005):
+        began = time.monotonic()
+        access()
+        longest = max(longest, time.monotonic() - began)
+    return longest
 
 
-def idle_share(cluster):
-    time.sleep(2)
-    pids = [cluster.nodes[HOST]["pid"]]
-    before = cpu_seconds(pids)
-    time.sleep(IDLE_S)
-    return (cpu_seconds(pids) - before) / IDLE_S
+def measure(cluster: Cluster, accesses: list[Callable[[], None]], replaces: bool) -> None:
+    done, old = threading.Event(), cluster.nodes[HOST]["pid"]
+    with ThreadPoolExecutor(len(accesses)) as threads:
+        waits = [threads.submit(longest_wait, access, done) for access in accesses]
+        time.sleep(1)
+        began = time.monotonic()
+        if not replaces:
+            cluster.kill(HOST)
+        cluster.restart(HOST, extra=["--replace"] if replaces else [])
+        wait_until(lambda: not is_running(old), "the old daemon to end")
+        cluster.wait_healthy()
+        took = time.monotonic() - began
+        time.sleep(8)  # The new daemon ranks the guests' pages in the background.
+        done.set()
+    small, *large = (wait.result() * 1000 for wait in waits)
+    print_row("Replacing" if replaces else "Restarting", f"{took:.1f}", f"{small:.0f}", f"{max(large):.0f}")
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--gib", type=int, nargs="+", default=[1, 2, 4, 8])
-    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--vms", type=int, default=30)
+    parser.add_argument("--gib", type=int, default=6)
     options = parser.parse_args()
-    print("| Swapped out | Warm, ms | Cold, ms |\n|---|---|---|")
-    with Cluster(etcd_nodes=1, host_nvm=max(options.gib) * GIB * 5 // 4, overbook=100) as cluster:
-        uris = []
-        for gib in sorted(options.gib):
-            new = range(len(uris), gib * WRITERS)
-            uris += [cluster.add_vm(f"vm{vm}", size=GIB // WRITERS) for vm in new]
-            with ThreadPoolExecutor(WRITERS) as writers:
-                list(writers.map(fill, new, uris[new.start:]))
-            cells = ([restart_ms(cluster, uris, cold) for _ in range(options.rounds)] for cold in (False, True))
-            print(f"| {gib} GiB", *(", ".join(map(str, cell)) for cell in cells), sep=" | ", end=" |\n", flush=True)
-        print(f"\nIdle with {len(uris)} VMs: {idle_share(cluster):.2%} of a core")
+    with Cluster(etcd_nodes=1, host_nvm="16GiB", overbook=1000) as cluster:
+        config = cluster.config(HOST)
+        config.write_text(re.sub(r"(?m)^(# )?memory = .*", 'memory = "400GiB"', config.read_text()))
+        allow_large_index(cluster)
+        uris = [cluster.add_vm(f"vm{vm}", size="16GiB", quota=f"{options.gib}GiB") for vm in range(options.vms)]
+        fill(uris, options.gib)
+        memory = scattered_memory()
+        accesses = [small_guest(cluster)] + [large_guest(cluster, f"guest{vm}", memory) for vm in range(options.vms)]
+        for access in accesses:
+            access()
+        print("| | Seconds until healthy | The small guest's longest wait, ms | The large ones', ms |\n|---|---|---|---|")
+        for replaces in (False, True) * 3:
+            measure(cluster, accesses, replaces)
+        assert all(answers(uri, options.gib * GIB - PAGE) for uri in uris)
 
 
 if __name__ == "__main__":

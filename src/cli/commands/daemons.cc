@@ -6,6 +6,7 @@
 #include "cli/commands/remove_node.h"
 #include "cli/commands/set_host.h"
 #include "cli/daemon_command.h"
+#include "daemon/process.h"
 #include "etcd/cli/member_command.h"
 #include "host/daemon/host_daemon.h"
 #include "pool/daemon/pool_node_daemon.h"
@@ -15,17 +16,23 @@ namespace {
 
 const Command kDaemons([](CLI::App& program) {
   const auto take_over = std::make_shared<bool>();
+  const auto replaces = std::make_shared<bool>();
+  const auto detaches = std::make_shared<bool>();
   CLI::App& host = add_daemon<HostConfig>(
       program, "host", "Serve the swap of this machine's VMs",
-      [&program, take_over](const HostConfig& config) {
+      [&program, take_over, replaces, detaches](const HostConfig& config) {
+        if (Result<> forked = *detaches ? detach_once_ready() : Result<>(); !forked) return forked;
         const CLI::Option* file = program.get_subcommand("host")->get_option("--config");
-        return run_host(config, file->as<std::string>(), *take_over);
+        return run_host(config, file->as<std::string>(), *take_over, *replaces);
       });
   host.add_flag(
       "--take-over", *take_over,
       "Move the host to this machine. Its local pages that this disk lacks are given up. "
       "If its other daemon still runs, clients that stay connected there can read old pages. "
       "Without a pool, so can new ones if etcd goes back, unless that disk is wiped");
+  host.add_flag("--replace", *replaces,
+                "Take the place of the running daemon, which serves until this one is ready to");
+  host.add_flag("--detach", *detaches, "Return once the daemon serves, and leave it running");
   define_host_add(host).group("Subcommands");
   define_host_ls(host).group("Subcommands");
   define_host_advise(host).group("Subcommands");

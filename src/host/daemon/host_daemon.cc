@@ -75,9 +75,9 @@ Task<> announce_when_serving(const ShardThread& shard, const HostConfig& config,
 }  // namespace
 
 Result<> run_host(const HostConfig& config, const std::filesystem::path& config_file,
-                  bool take_over) {
+                  bool take_over, bool replaces) {
   if (Result<> own = check_identity(config.tls, host_name(config.id)); !own) return own;
-  const Result<Fd> lock = take_lock(node_lock(config.runtime));
+  Result<Fd> lock = replaces ? Fd() : take_lock(node_lock(config.runtime));
   if (!lock) return fail(lock);
   if (Result<> mounted = check_mount(config); !mounted) return mounted;
   if (Result<> unused = check_socket_folder(config, config_file); !unused) return unused;
@@ -97,6 +97,8 @@ Result<> run_host(const HostConfig& config, const std::filesystem::path& config_
   const auto etcd = EtcdGateway::make(loop, config.node_etcd_options(host_name(config.id)));
   if (!etcd) return fail(etcd);
   ShardThread shard(loop, config, *guests);
+  if (replaces) lock = shard.replace_running_daemon(shard_options(config, *secret, machine));
+  if (!lock) return fail(lock);
   KeyUpdater keys(loop, **etcd, config.tls, host_name(config.id), config.etcd_tls);
   Registration registration(loop, **etcd, config, machine.id);
   HostControl control(loop, config, registration, shard);

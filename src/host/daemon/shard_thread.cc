@@ -4,8 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/size.h"
-#include "daemon/real_machine.h"
+#include "daemon/predecessor.h"
 #include "host/daemon/tuning.h"
+#include "host/shard/stored_index.h"
 #include "io/linux/cores.h"
 #include "registry/names.h"
 
@@ -21,6 +22,11 @@ pb::ShardStatus busy_status() {
 // One thread can send all that a host ever uploads. With a single core it would only add switches.
 size_t io_threads() { return allowed_cores() >= 2 ? 1 : 0; }
 
+Task<> stop_after(Task<Result<>> task, Result<>& result, LinuxLoop& loop) {
+  result = co_await task;
+  loop.stop();
+}
+
 }  // namespace
 
 ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, HypervisorGroup guests)
@@ -29,17 +35,52 @@ ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, Hyperviso
       sockets_(loop_, config, guests),
       budget_file_(config.runtime / "memory-budget") {}
 
+Result<> ShardThread::open_machine(bool is_nvm_in_use) {
+  auto real = RealMachine::open(loop_, config_, host_name(config_.id), io_threads(), is_nvm_in_use);
+  if (!real) return fail(real);
+  real_ = std::move(*real);
+  loop_.set_workers(config_.threads);
+  return {};
+}
+
+Result<> ShardThread::run_to_end(Task<Result<>> task) {
+  Result<> result;
+  jobs_.spawn(stop_after(std::move(task), result, loop_));
+  loop_.run();
+  return result;
+}
+
+Result<Fd> ShardThread::replace_running_daemon(const ShardOptions& options) {
+  const Result<Predecessor> predecessor = Predecessor::find(config_.runtime);
+  if (!predecessor) return fail(predecessor);
+  Result<> followed = open_machine(/*is_nvm_in_use=*/true);
+  if (followed) {
+    preloaded_ = std::make_shared<StoredIndex>(real_.machine(), options);
+    followed = run_to_end(preloaded_->follow(options.secret));
+  }
+  if (!followed)
+    return fail(followed.error().code, "the running daemon stays: " + followed.error().message);
+  spdlog::info("replacing the running daemon");
+  Result<Fd> lock = predecessor->replace();
+  if (!lock) return lock;
+  if (const Result<> locked = real_.machine().nvm.lock(); !locked) return fail(locked);
+  has_replaced_ = true;
+  if (const Result<> opened = run_to_end(preloaded_->journal.open()); !opened) {
+    spdlog::info("reading the journal again from its start: {}", opened.error().message);
+    preloaded_.reset();
+  }
+  return lock;
+}
+
 // Nothing posted to the loop runs before the shard exists.
 void ShardThread::run(ShardOptions options) {
-  const auto real = RealMachine::open(loop_, config_, host_name(config_.id), io_threads());
-  if (!real) {
-    std::ignore = loop_.halt(real.error().message);
+  if (const Result<> opened = has_replaced_ ? Result<>() : open_machine(false); !opened) {
+    std::ignore = loop_.halt(opened.error().message);
     return;
   }
-  loop_.set_workers(config_.threads);
   const OwnerId owner = options.owner;
   options.memory_budget_bytes = budget_file_.read();
-  shard_.emplace(real->machine(), std::move(options),
+  shard_.emplace(real_.machine(), std::move(options),
                  Shard::Callbacks{
                      .on_open = [this](const VmBackends& vm) { sockets_.open(vm); },
                      .on_close = [this](SwapSpace& space) { sockets_.close(space.spec().name()); },
@@ -48,9 +89,10 @@ void ShardThread::run(ShardOptions options) {
                            if (const Result<> saved = budget_file_.write(bytes); !saved)
                              spdlog::warn(saved.error().message);
                          },
-                     .on_recovery = [this, owner] { return sockets_.turn_away_arrivals(owner); }});
+                     .on_recovery = [this, owner] { return sockets_.turn_away_arrivals(owner); }},
+                 std::move(preloaded_));
   shard_->set_dram(memory_for_guests(config_));
-  disk_probe_.emplace(loop_, real->machine().nvm);
+  disk_probe_.emplace(loop_, real_.machine().nvm);
   jobs_.spawn(serve(owner));
   loop_.run();
 }

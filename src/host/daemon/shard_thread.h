@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "daemon/files.h"
+#include "daemon/real_machine.h"
 #include "host/daemon/disk_probe.h"
 #include "host/daemon/vm_sockets.h"
 #include "host/shard/shard.h"
@@ -14,6 +15,10 @@ namespace tierswap {
 class ShardThread {
  public:
   ShardThread(LinuxLoop& control, const HostConfig& config, HypervisorGroup guests);
+  // Optional, before start(). Loads the index while the host's running daemon still serves, then
+  // ends that daemon and returns its lock. It blocks, and runs the shard's loop on the caller's
+  // thread.
+  Result<Fd> replace_running_daemon(const ShardOptions& options);
   void start(ShardOptions options) {
     thread_ = std::thread(&ShardThread::run, this, std::move(options));
   }
@@ -42,6 +47,8 @@ class ShardThread {
   void set_memory_cap(uint64_t bytes);
 
  private:
+  Result<> open_machine(bool is_nvm_in_use);
+  Result<> run_to_end(Task<Result<>> task);
   void run(ShardOptions options);
   Task<> serve(OwnerId owner);
   void ask_for_status();
@@ -72,6 +79,9 @@ class ShardThread {
   LinuxLoop loop_;
   VmSockets sockets_;
   NumberFile budget_file_;
+  RealMachine real_;
+  bool has_replaced_ = false;
+  std::shared_ptr<StoredIndex> preloaded_;
   std::optional<Shard> shard_;
   std::optional<DiskProbe> disk_probe_;
   Scope jobs_;

@@ -14,6 +14,8 @@
 
 namespace tierswap {
 
+struct StoredIndex;
+
 class Shard {
  public:
   // How front ends learn of VMs. After `on_close` returns, nothing may use the space, and no task
@@ -29,7 +31,9 @@ class Shard {
     std::function<Result<>()> on_recovery;
   };
 
-  Shard(Machine machine, ShardOptions options, Callbacks callbacks);
+  // If `stored` is given, its journal has been opened.
+  Shard(Machine machine, ShardOptions options, Callbacks callbacks,
+        std::shared_ptr<StoredIndex> stored = nullptr);
   ~Shard();
 
   // Recovers, from the pool if the disk is old or empty, opens each VM, and returns when serving.

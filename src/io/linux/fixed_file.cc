@@ -17,9 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Result<Fd> open_locked(const fs::path& path, int flags) {
-  Fd file(::open(path.c_str(), O_CLOEXEC | flags, 0600));
-  if (!file) return fail_errno("cannot open " + path.native());
+Result<> lock(const Fd& file, const fs::path& path) {
   for (Duration waited{}; ::flock(file.get(), LOCK_EX | LOCK_NB) != 0; waited += 2ms) {
     if (errno != EWOULDBLOCK) return fail_errno("cannot lock " + path.native());
     if (waited >= tuning::kNvmLockTimeout) {
@@ -29,6 +27,13 @@ Result<Fd> open_locked(const fs::path& path, int flags) {
     }
     std::this_thread::sleep_for(2ms);
   }
+  return {};
+}
+
+Result<Fd> open_locked(const fs::path& path, int flags) {
+  Fd file(::open(path.c_str(), O_CLOEXEC | flags, 0600));
+  if (!file) return fail_errno("cannot open " + path.native());
+  if (const Result<> locked = lock(file, path); !locked) return fail(locked);
   return file;
 }
 
@@ -128,6 +133,11 @@ Result<> extend_file(const Fd& file, const fs::path& path, uint64_t from, uint64
               fmt::format("the disk is too full for the {} of {}; free some space, or lower the "
                           "NVM size",
                           format_size(size), path.native()));
+}
+
+Result<> take_over_file(const Fd& file, const fs::path& path) {
+  if (const Result<> locked = lock(file, path); !locked) return locked;
+  return ::fdatasync(file.get()) == 0 ? Result<>() : fail_errno("cannot sync " + path.native());
 }
 
 Result<Fd> open_fixed_file(const fs::path& path, uint64_t size, bool may_grow, bool uncached) {

@@ -22,6 +22,9 @@ struct FoundStorage {
 Result<Fd> open_fixed_file(const std::filesystem::path& path, uint64_t size, bool may_grow = false,
                            bool uncached = false);
 
+// For a file that was opened while another process had it. Waits for the lock, and syncs.
+Result<> take_over_file(const Fd& file, const std::filesystem::path& path);
+
 // An empty file beside a new one, which exists before that gets its name. The owner removes it with
 // remove_blank_mark() after its first write.
 std::filesystem::path blank_mark_of(const std::filesystem::path& path);

@@ -61,6 +61,14 @@ class NvmFile final : public Nvm {
   uint64_t found_size() const override { return found_size_; }
   bool is_new() const override { return was_new_ && !is_accepted_; }
 
+  Result<> lock() override {
+    if (options_.device.empty()) return take_over_file(file_, options_.path);
+    Result<FoundStorage> found = open_block_device(options_.device, options_.path, size());
+    if (!found) return fail(found);
+    device_claim_ = std::move(found->descriptor);
+    return {};
+  }
+
   Future<Result<Bytes>> read(uint64_t offset, uint64_t length) override {
     const Promise<Result<Bytes>> promise;
     if (!holds(offset, length)) {
@@ -341,6 +349,7 @@ class NvmFile final : public Nvm {
   const uint64_t found_size_;
   const bool was_new_;
   std::atomic<bool> is_accepted_ = false;  // The node has written to it.
+  Fd device_claim_;                        // From lock().
   std::unique_ptr<ReadRing> ring_;
   ThreadPool readers_;
   ThreadPool writer_;
@@ -361,6 +370,15 @@ Result<uint64_t> bypass_cache(int file, const std::filesystem::path& path) {
   return fail(Code::invalid,
               "the disk under " + path.native() +
                   " has no direct I/O in sectors of up to 4 KiB; turn nvm_direct off");
+}
+
+Result<FoundStorage> open_in_use(const NvmFileOptions& options) {
+  Fd file(::open(name_of(options).c_str(), O_RDWR | O_CLOEXEC));
+  if (!file) return fail_errno("cannot open " + name_of(options));
+  const uint64_t size =
+      options.device.empty() ? ::lseek(file.get(), 0, SEEK_END) : size_in_device_note(options.path);
+  if (size != options.size) return fail(Code::invalid, "a change of the NVM needs a restart");
+  return FoundStorage{std::move(file), size, false};
 }
 
 Result<FoundStorage> open_storage(const NvmFileOptions& options) {
@@ -411,7 +429,7 @@ Result<Fd> open_uncached(const Fd& file, const std::filesystem::path& path) {
 
 Result<std::unique_ptr<Nvm>> open_nvm_file(LinuxLoop& loop, NvmFileOptions options) {
   options.direct |= !options.device.empty();
-  Result<FoundStorage> found = open_storage(options);
+  Result<FoundStorage> found = options.is_in_use ? open_in_use(options) : open_storage(options);
   if (!found) return fail(found);
   const Fd& file = found->descriptor;
   // Updating the access time would make a read wait for the file system's own journal.

@@ -20,8 +20,9 @@ struct NvmFileOptions {
   Duration write_latency = 20us;
   // Bypass the page cache. StorageConfig::nvm_direct says why that is off (journal/011).
   bool direct = false;
-  bool io_uring = true;   // For short reads. Threads do them if this is off, or is refused.
-  bool may_grow = false;  // Accept a smaller file, and extend it with the first write.
+  bool io_uring = true;    // For short reads. Threads do them if this is off, or is refused.
+  bool may_grow = false;   // Accept a smaller file, and extend it with the first write.
+  bool is_in_use = false;  // By a process that this one will replace. See Nvm::lock().
 };
 
 // Blocks while it writes out a file that is not there yet, folder included. Fails on a full disk,

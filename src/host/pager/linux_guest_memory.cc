@@ -251,15 +251,20 @@ std::optional<std::vector<PageRange>> LinuxGuestMemory::present_by_flags() const
   std::vector<PageRange> runs;
   uint64_t count = 0;
   for (PageNo first = 0; first < pages(); first += 64) {
-    for (uint64_t bits = word(&Flags::may_be_present, first); bits != 0; bits &= bits - 1) {
-      const PageNo page = first + std::countr_zero(bits);
-      if (page >= pages() || (is_saved(page) && !is_present(page))) {
-        set_may_be_present({page, 1}, false);
-        continue;
-      }
-      if (runs.empty() || runs.back().end() != page) runs.push_back({page, 0});
-      ++runs.back().count;
-      ++count;
+    uint64_t bits = word(&Flags::may_be_present, first);
+    if (pages() - first < 64) bits &= bit_of(pages()) - 1;
+    for (uint64_t saved = bits & word(&Flags::saved, first); saved != 0; saved &= saved - 1) {
+      const PageNo page = first + std::countr_zero(saved);
+      if (is_present(page)) continue;
+      set_may_be_present({page, 1}, false);
+      bits ^= bit_of(page);
+    }
+    count += std::popcount(bits);
+    while (bits != 0) {
+      const int start = std::countr_zero(bits);
+      if (runs.empty() || runs.back().end() != first + start) runs.push_back({first + start, 0});
+      runs.back().count += std::countr_one(bits >> start);
+      bits &= bits + bit_of(start);  // The carry clears the lowest run.
     }
   }
   struct stat about{};

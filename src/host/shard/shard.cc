@@ -14,6 +14,7 @@
 #include "host/shard/admission.h"
 #include "host/shard/reporter.h"
 #include "host/shard/secret_check.h"
+#include "host/shard/stored_index.h"
 #include "host/shard/tuning.h"
 #include "host/store/capacity.h"
 #include "host/store/last_commit.h"
@@ -27,15 +28,6 @@ using Action = Verdict::Action;
 
 constexpr auto kTakenOver = "another daemon has taken over this host's VMs";
 
-Journal::Options journal_options(const ShardOptions& options, uint64_t nvm_bytes) {
-  return {.label = fmt::format("{} of cluster {}", host_name(options.owner), options.cluster),
-          .extent_bytes = host_extent_bytes(nvm_bytes),
-          .max_spare_bytes = host_spare_log_bytes(nvm_bytes),
-          .may_grow = true,
-          .max_extents = PageLocation::kMaxContainers,
-          .is_witnessed = true};
-}
-
 }  // namespace
 
 // In order of construction. The optional parts need the pool or start background work, so each is
@@ -44,13 +36,15 @@ struct Shard::Parts {
   Machine machine;
   ShardOptions options;
   Callbacks callbacks;
+  bool is_preloaded;
+  std::shared_ptr<StoredIndex> stored;
   LedgerOwner owner{options.owner, options.secret, options.host_machine, options.has_pool};
   StartWait wait{machine.loop};
   Lease lease{machine.loop};
   ShardStats stats;
-  std::unique_ptr<Policy> policy = make_policy(options.policy);
-  Index index{machine.loop, options.secret, *policy};
-  Journal journal{machine, index, journal_options(options, machine.nvm.size())};
+  Policy* policy = stored->policy.get();
+  Index& index = stored->index;
+  Journal& journal = stored->journal;
   IndexWriter index_writer{journal, index};
   SecretCheck secret_check{machine, options, index, index_writer};
   MemoryBudget budget{machine.loop, options.sharing, options.memory_budget_bytes,
@@ -277,9 +271,12 @@ Future<> Shard::Parts::commit_start_state(pb::HostChange change) {
   return index_writer.durable();
 }
 
-Shard::Shard(Machine machine, ShardOptions options, Callbacks callbacks) {
+Shard::Shard(Machine machine, ShardOptions options, Callbacks callbacks,
+             std::shared_ptr<StoredIndex> stored) {
   ensure(make_policy(options.policy) != nullptr, "the policy's name has been checked");
-  parts_.reset(new Parts{machine, std::move(options), std::move(callbacks)});
+  const bool is_preloaded = stored != nullptr;
+  if (!is_preloaded) stored = std::make_shared<StoredIndex>(machine, options);
+  parts_.reset(new Parts{machine, std::move(options), std::move(callbacks), is_preloaded, stored});
   set_memory_cap(parts_->options.memory_cap_bytes);
   parts_->wait.set("its journal to be read");
   parts_->index.on_version_gone = [this](Version version) { parts_->dram.erase(version); };
@@ -290,7 +287,9 @@ Shard::~Shard() = default;
 Task<Result<>> Shard::start() {
   RetirementWatch retirement(parts_->machine, host_name(parts_->options.owner));
   co_await retirement.first_check();
-  if (const auto opened = co_await parts_->journal.open(); !opened) co_return opened;
+  if (!parts_->is_preloaded) {
+    if (const auto opened = co_await parts_->journal.open(); !opened) co_return opened;
+  }
   if (const auto right = co_await parts_->secret_check.run(parts_->wait); !right) {
     co_return right;
   }

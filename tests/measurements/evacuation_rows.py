@@ -69,12 +69,16 @@ class Ram:
 def play_neighbour(ram: Ram, waited: Any) -> None:
     chance = random.Random(2)
     pages = chance.sample(range(FIRST_PAGE, ram.pages), ram.pages - FIRST_PAGE)
-    while True:
-        page = pages[int(len(pages) * chance.random() ** 8)]
+
+    def time_of(page: int) -> float:
         began = time.perf_counter()
         ram.copy(LIBC.process_vm_readv, page, bytes(8))
-        took = time.perf_counter() - began
-        waited.value += took if took > 40e-6 else 0
+        return time.perf_counter() - began
+
+    while True:
+        time_of(pages[0])  # After a sleep the call itself is slow.
+        page = pages[int(len(pages) * chance.random() ** 8)]
+        waited.value += time_of(page) - time_of(page)
         time.sleep(0.001)
 
 
@@ -152,7 +156,8 @@ def main() -> None:
     # The sample packs to about a third.
     nvm_mib = 96 + int(total_mib * max(options.filled - 0.625, 0.1) * (1 - options.pool_share) * 0.4)
     with Cluster(hosts=2, etcd_nodes=1, host_dram="64MiB", host_nvm=f"{nvm_mib}MiB", pool_node_nvm=f"{total_mib // 2}MiB", overbook=4) as cluster:
-        for is_paged in False, True:
+        # The first round only makes the machine, which may be a VM, touch its own memory.
+        for is_paged in False, False, True:
             with contextlib.ExitStack() as stack:
                 measure(options, cluster, is_paged, stack)
 

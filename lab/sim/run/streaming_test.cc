@@ -94,6 +94,21 @@ TEST(Streaming, CopyingAGuestWritesAlmostNothingAndLeavesItsResidentPages) {
   EXPECT_LE(std::ranges::count(run.present(), true), kResident);
 }
 
+TEST(Streaming, APageThatIsSwappedOutAnewAfterItWasReadAheadIsNotShownAsItWas) {
+  CopiedGuest run;
+  for (PageNo first = 0; first < kPages / 4; first += 8) {
+    run.run([](CopiedGuest& guest, PageNo page) -> Task<> {
+      co_await guest.touch(page, false, Memory::kCopier);
+      co_await guest.world.loop.sleep(20ms);
+      while (guest.memory->is_present(page)) ++page;  // The one that is held back.
+      co_await guest.touch(page, true, 0);
+      for (uint32_t others = 0; guest.memory->is_present(page); ++others)
+        co_await guest.touch(kPages / 2 + others % (kPages / 2), false, 0);
+      co_await guest.touch(page, false, Memory::kCopier);
+    }(run, first));
+  }
+}
+
 TEST(Streaming, NoStoreIsLostWhateverTheGuestAndTheDaemonDoMeanwhile) {
   CopiedGuest run;
   Random& random = run.world.random();

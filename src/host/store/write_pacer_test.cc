@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/limits.h"
 #include "host/store/tuning.h"
 #include "sim/computer.h"
 

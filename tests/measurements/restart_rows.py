@@ -1,16 +1,15 @@
 """Reports how long guests wait while the daemon of a full Kestrel host is replaced, and while it is restarted.
 
-    python3 -m tests.measurements.restart_rows [--vms 30] [--gib 6]
+    python3 -m tests.measurements.restart_rows [--vms 30] [--gib 6] [--guests 10]
 
-Swap disks give the host its index, as in full_index_rows.py. As many memory guests of 16 GiB each hold 10 GiB, which a
-new daemon must adopt. To fit one machine they all map the same pages, so they only ask to free a page that they lack. A
-small guest swaps and checks its pages throughout. It needs 16 GiB of memory, and 16 GiB of TMPDIR on a real disk.
+Swap disks give the host its index, as in full_index_rows.py. Memory guests of 16 GiB each hold 10 GiB, which a new daemon
+must adopt. They all map the same pages, so they only ask to free one that they lack, but the host admits only as many as
+its DRAM could hold. A small guest swaps and checks its pages throughout. It needs 16 GiB of TMPDIR on a real disk.
 """
 
 import argparse
 import os
 import random
-import re
 import threading
 import time
 from collections.abc import Callable
@@ -36,6 +35,8 @@ def scattered_memory() -> int:
 def large_guest(cluster: Cluster, name: str, memory: int) -> Callable[[], None]:
     cluster.add_vm(name, size="16GiB", quota="6GiB")
     guest = MemoryGuest(cluster.vm(name)["memory_socket"], 16 * GIB // PAGE, 11 * GIB // PAGE, memory=memory)
+    wait_until(lambda: guest.admitted or guest.stopped, "the host to answer")
+    assert not guest.stopped, guest.stopped
     return lambda: guest.free(guest.pages - 1)
 
 
@@ -83,15 +84,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--vms", type=int, default=30)
     parser.add_argument("--gib", type=int, default=6)
+    parser.add_argument("--guests", type=int, default=10)
     options = parser.parse_args()
     with Cluster(etcd_nodes=1, host_nvm="16GiB", overbook=1000) as cluster:
-        config = cluster.config(HOST)
-        config.write_text(re.sub(r"(?m)^(# )?memory = .*", 'memory = "400GiB"', config.read_text()))
         allow_large_index(cluster)
         uris = [cluster.add_vm(f"vm{vm}", size="16GiB", quota=f"{options.gib}GiB") for vm in range(options.vms)]
         fill(uris, options.gib)
         memory = scattered_memory()
-        accesses = [small_guest(cluster)] + [large_guest(cluster, f"guest{vm}", memory) for vm in range(options.vms)]
+        accesses = [small_guest(cluster)] + [large_guest(cluster, f"guest{vm}", memory) for vm in range(options.guests)]
         for access in accesses:
             access()
         print("| | Seconds until healthy | The small guest's longest wait, ms | The large ones', ms |\n|---|---|---|---|")

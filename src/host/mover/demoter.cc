@@ -12,6 +12,8 @@ namespace tierswap {
 namespace {
 
 constexpr float kDemoteAll = INFINITY;
+// A page is overdue if it has less than this part of the warmth that it would need to stay.
+constexpr float kOverdueWarmthShare = 0.1;
 // Steps of the golden ratio spread candidates as widely as random ones, but soon reach every
 // extent.
 constexpr uint32_t kHandStep = 0x9e3779b9;
@@ -190,8 +192,11 @@ Task<Demoter::Choice> Demoter::choose(double cold_share) {
   const float cold = warmth_at(tuning::kColdPageShare);
   std::multimap<double, const Candidate*, std::greater<>> coldest_first;
   for (const auto& [id, candidate] : candidates) {
-    if (candidate.bytes > 0)
-      coldest_first.emplace(bytes_below(candidate, cold, tuning::kColdPageShare), &candidate);
+    if (candidate.bytes == 0) continue;
+    const bool is_overdue =
+        cold_share < 1 && bytes_below(candidate, kOverdueWarmthShare * cold, 0) > 0;
+    const double lead = is_overdue ? local_.extent_bytes() : 0;
+    coldest_first.emplace(lead + bytes_below(candidate, cold, tuning::kColdPageShare), &candidate);
   }
   Choice choice{.min_warmth_to_stay = warmth_at(cold_share)};
   for (const auto& [cold_bytes, candidate] : coldest_first) {
@@ -227,7 +232,7 @@ Task<> Demoter::demote(Choice choice) {
   }
   co_await gather(std::move(collecting));
 
-  const uint64_t written = co_await store_in_pool(batch.records);
+  const uint64_t written = co_await store_in_pool(batch.records, choice.min_warmth_to_stay);
   for (const MovedRecord& record : batch.records) {
     const VmState* vm = index_.find(record.ref.vm);
     if (vm && vm->table.get(record.ref.page).location.in_pool() &&
@@ -253,12 +258,20 @@ Task<> Demoter::demote(Choice choice) {
 
 // Returns the bytes of one copy. If the gaps take most of the records, the rest stay local for
 // now. So do those that would make a new segment waste most of a block, or much larger than a
-// batch, since a large one is hard to place in a full pool.
-Task<uint64_t> Demoter::store_in_pool(std::vector<MovedRecord> records) {
+// batch, since a large one is hard to place in a full pool. The same small records would be left
+// each time, so overdue ones go first while the pool has room.
+Task<uint64_t> Demoter::store_in_pool(std::vector<MovedRecord> records, float min_warmth_to_stay) {
   uint64_t written = 0;
   records = co_await refiller_.refill(std::move(records), written);
   uint64_t bytes = bytes_of(records) + summary_bytes(records.size());
-  if (bytes <= written || !pool_room_.takes_uploads() || uploader_.is_blocked()) co_return written;
+  const auto is_overdue = [&, now = loop_.now()](const MovedRecord& record) {
+    VmState* vm = if_unchanged(index_, record);
+    return vm && vm->warmth(record.ref.page, now) < kOverdueWarmthShare * min_warmth_to_stay;
+  };
+  const bool has_overdue = min_warmth_to_stay != kDemoteAll && !pool_room_.is_tight() &&
+                           std::ranges::partition(records, is_overdue).size() < records.size();
+  if ((bytes <= written && !has_overdue) || !pool_room_.takes_uploads() || uploader_.is_blocked())
+    co_return written;
   const uint64_t block = pool_room_.block_bytes();
   const uint64_t wanted = std::min(bytes, batch_bytes() * 5 / 4);
   // A record that stays keeps its extent from being freed without a sweep.

@@ -49,7 +49,7 @@ class Demoter {
   Task<Choice> choose(double cold_share);
   Candidate inspect(const LocalLog::Extent& extent);
   Task<> demote(Choice choice);
-  Task<uint64_t> store_in_pool(std::vector<MovedRecord> records);
+  Task<uint64_t> store_in_pool(std::vector<MovedRecord> records, float min_warmth_to_stay);
   Task<Done> collect_cold(ExtentId extent, float min_warmth_to_stay, MoveBatch& batch);
 
   Loop& loop_;

@@ -3,8 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
-
-#include "base/limits.h"
 #include "host/store/tuning.h"
 #include "sim/computer.h"
 

@@ -32,12 +32,13 @@ void CatalogTracker::on_reply_from(const std::string& node, ByteView message) {
       !reply.has_ledger_receipt() || reply.error_code() != 0) {
     return;
   }
-  const auto call = unanswered_.extract({node, reply.id()});
-  if (!call || decode(reply.ledger_receipt().catalog()) < call.mapped()) return;
+  // A call on the host's other connection may have the same id.
+  const auto call = unanswered_.find({node, reply.id()});
+  if (call == unanswered_.end() || decode(reply.ledger_receipt().catalog()) < call->second) return;
   for (const auto& [other, number] : stored_on_) {
-    if (other != node) stored_ = std::max(stored_, std::min(number, call.mapped()));
+    if (other != node) stored_ = std::max(stored_, std::min(number, call->second));
   }
-  stored_on_[node] = call.mapped();
+  stored_on_[node] = call->second;
   std::erase_if(unanswered_, [this](const auto& call) { return call.second <= stored_; });
 }
 

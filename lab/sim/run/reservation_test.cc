@@ -147,6 +147,15 @@ TEST_F(FullyReserved, WhileANodeIsLostNoWriteIsRefusedBesideAnUnusedReservation)
   expect_all_room_to_be_usable();
 }
 
+// An overbooking host can use a new node only once the others have moved reservations there.
+TEST_F(FullyReserved, AnIdleHostFindsANewNodeSoon) {
+  sim.world.run_for(30s);
+  sim.cluster.add_pool_node().start();
+  sim.world.run_for(1800ms);
+  for (Host* host : {&first, &second})
+    EXPECT_EQ(host->shard().status().reachable_pool_nodes_size(), 5);
+}
+
 TEST_F(FullyReserved, AfterADrainNoWriteIsRefusedBesideAnUnusedReservation) {
   sim.world.run(order_drain(sim.cluster, sim.cluster.pool_servers.front()));
   sim.heal();

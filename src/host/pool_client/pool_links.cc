@@ -23,8 +23,11 @@ bool has_majority_to_spare(const std::vector<Link>& links) {
   return responsive == links.size() || 2 * responsive > links.size() + 2;
 }
 
+// Other hosts may be waiting for this one to move some of its reservation to a new node.
 bool is_nearly_full(const Link& link) {
-  return link->credit.room_bytes() < link->credit.used_bytes() / 8;
+  const pb::Credit& credit = link->credit;
+  return credit.room_bytes() < credit.used_bytes() / 8 ||
+         (credit.held_bytes() > 0 && credit.room_bytes() < credit.held_bytes() * 17 / 16);
 }
 
 Task<pb::Request> signed_on_worker(Machine machine, pb::Request request) {

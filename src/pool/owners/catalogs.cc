@@ -41,7 +41,6 @@ Result<> Catalogs::add(OwnerId owner, const pb::CatalogUpdate& update) {
 
   // A difference names all that has changed since its base, so it fits any catalog in between.
   if (has_base(update) && decode(update.base()) > highest(owner)) {
-    rare_path<"catalogs: update without its base">();
     return fail(Code::conflict, "this node lacks the catalog's base; send the whole catalog");
   }
   if (const auto found = find_room(owner, state_.catalog_of(owner), update); !found) return found;

@@ -68,10 +68,11 @@ Task<Result<>> EmulatedHost::start(const RunClock& clock) {
                        .on_close = [](SwapSpace& /*space*/) {}});
   Result<> done = co_await shard_->start();
   if (!done) {
-    co_return fail(done.error().code,
-                   fmt::format("{} cannot start; if it has been emulated before, make a new cluster "
-                               "for each run ({})",
-                               host_name(config_.id), done.error().message));
+    co_return fail(
+        done.error().code,
+        fmt::format("{} cannot start; if it has been emulated before, make a new cluster "
+                    "for each run ({})",
+                    host_name(config_.id), done.error().message));
   }
   while (done && vms_.size() < HostShape::kVms) {
     pb::VmSpec spec;

@@ -24,6 +24,7 @@ No client can see that: the guest died with the power, a new one gets zeros anyw
 | 134660 | A recovery went on without a pool node that nobody listed, and took a wrong secret | Only a manifest excuses a gap in the nodes' numbers |
 | 110398 | Garbage stayed on a pool node that had moved, and writes were refused. We suspect an inventory that waited at its former address, and have no scripted test | Such calls are abandoned |
 | 174988 | A host that overbooks was refused until an idle neighbour had heard of a new node | A fully reserved pool is polled as a full one is |
+| Plain 2529 | After a recovery without a majority, an old disk was offered `trust-disk` at the cost of unanswered writes only. It could have given stale pages | The order states that risk |
 | 122260, 123649, 132908 | A host that overbooks fills another's reserved room, while a node is replaced and etcd restored | **Open.** The code for grants is as before the ledger, but 206 seeds of this shape did not show it on the former protocol |
 
 ## Every allowance that was widened

@@ -307,7 +307,8 @@ Verdict judge(const Evidence& evidence) {
       is_blocked_by(Obstacle::maybe_not_new,
                     is_restored && !has_pool && evidence.members.size() < 2) ||
       is_blocked_by(Obstacle::lost_witnesses,
-                    has_lost_majority || (may_have_gone_back && found.lost >= 2)))
+                    has_lost_majority || (may_have_gone_back && found.lost >= 2) ||
+                        (is_behind && reached.last_change() == kUnknownChange)))
     return verdict;
   is_blocked_by(Obstacle::other_last_writes, is_behind && ((has_later_writes && !is_open_ended) ||
                                                            (disk.has_drops && is_catalog_unsure)));

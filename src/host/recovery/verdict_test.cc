@@ -224,7 +224,7 @@ TEST(Verdict, ADiskMayComeBackIfNothingWasChangedMeanwhile) {
 TEST(Verdict, ARecoveryWithoutAMajorityLetsNoDiskComeBackUnasked) {
   const Verdict blind = judge(Scene().disk_at({}).emptied({0, 1, 2, 3}));
   const auto head = Scene::head(unchanged(3, 5, blind.last_change), blind.is_open_ended);
-  EXPECT_EQ(judge(Scene().disk_at({2, 90}).recorded(head)).obstacle, Obstacle::other_last_writes);
+  EXPECT_EQ(judge(Scene().disk_at({2, 90}).recorded(head)).obstacle, Obstacle::lost_witnesses);
 }
 
 TEST(Verdict, ARootThatMayBeOldMakesAStartHearEveryNode) {

@@ -50,10 +50,10 @@ Demoter::Demoter(Loop& loop, Index& index, LocalLog& local, const PoolRoom& pool
       promoter_(promoter),
       stats_(stats),
       hand_(loop.random()) {
-  // Waiting for the pool is no progress if it ends in a refusal.
+  // A slow call may be making room. Waiting for a permit is no progress if it ends in a refusal.
   local_.no_progress_timer().count_as_progress([this] {
-    return !was_refused_ && !pool_room_.is_full() &&
-           (pool_room_.has_slow_call() || uploader_.is_pool_busy());
+    return pool_room_.has_slow_call() ||
+           (uploader_.is_pool_busy() && !was_refused_ && !pool_room_.is_full());
   });
   scope_.spawn(demotion_loop());
 }

@@ -334,7 +334,7 @@ TEST_P(InterruptedBranch, ACurrentDiskKeepsEveryPage) {
     script.reach(std::get<Reach>(GetParam()));
     for (int runs = 0; runs < 3; ++runs) {
       script.restart();
-      if (runs != 1) script.change_alone(script.local[runs]);
+      if (runs != 1) script.change_alone(script.pages_where(&PageLocation::is_local).at(runs));
       script.world.run_for(1500ms);
     }
     interrupted_start();

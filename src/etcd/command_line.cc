@@ -25,15 +25,16 @@ std::string listen_address(const std::string& address) {
   return fmt::format("{}:{}", parsed.host == "localhost" ? "127.0.0.1" : "0.0.0.0", parsed.port);
 }
 
-void set_etcd_environment() {
-  std::vector<std::string> settings;
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string_view variable = *entry;
-    if (variable.starts_with("ETCD_"))
-      settings.emplace_back(variable.substr(0, variable.find('=')));
+void set_etcd_environment(const EtcdMemberConfig& config) {
+  std::vector<std::string> flags = etcd_command(config, false);
+  flags.front() = "--config-file";  // It would override all the others.
+  flags.emplace_back("--wal-dir");  // The supervisor looks for the log in the data folder.
+  for (const std::string& flag : flags) {
+    std::string name = "ETCD" + flag.substr(1, flag.find('=') - 1);
+    for (char& letter : name)
+      letter = letter == '-' ? '_' : static_cast<char>(std::toupper(letter));
+    ::unsetenv(name.c_str());
   }
-  std::erase(settings, "ETCD_UNSUPPORTED_ARCH");  // No setting, and etcd needs it on ARM.
-  for (const std::string& name : settings) ::unsetenv(name.c_str());
   ::setenv("NO_PROXY", "*", 1);  // Or etcd would take a socket's name for a remote host's.
 }
 

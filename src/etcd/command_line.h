@@ -22,8 +22,8 @@ inline std::string peer_url(uint32_t id) { return "unix://" + socket_to_member(i
 // For "localhost" it returns the loopback address.
 std::string listen_address(const std::string& address);
 
-// Removes the variables that etcd would take for settings, or for a proxy, from this process.
-void set_etcd_environment();
+// Removes the variables that would conflict with a member's own settings from this process.
+void set_etcd_environment(const EtcdMemberConfig& config);
 
 // A member reads and rewrites etcd's private files, so it runs only the version that it knows.
 Result<> check_etcd_version();

@@ -41,3 +41,18 @@ With 150 µs reads, the DRAM tier's size hardly matters to `servers`: with fixed
 
 What limits sharing is the lenders' protection. Allowing 1% of harm in place of 0.2% took misses from 96,000 to 87,000, but breaks the bound of half a point for lenders.
 Harm is a share of time, so slow reads halve what can be lent. The bound now follows a quarter of the median guest's stall, from 0.2 to 0.4%. A few greedy guests cannot raise a median.
+
+## On processes
+
+`servers` on an otherwise idle 32-core AMD VM, three runs of each in turn, before and after the changes here and in [505](505-how-few-misses-are-possible.md). No page was wrong, lost or refused.
+
+| | Before | After |
+|---|---|---|
+| Mean stall, % | 3.09, 1.39, 1.64 | 1.47, 1.51, 1.68 |
+| The VM's waits for its own host, s | 135, 10, 37 | 70, 4, 100 |
+| Demand swap-ins, thousands | 185, 191, 185 | 178, 186, 182 |
+| Of those, from the pool | 13.3, 20.0, 19.4 | 12.2, 15.9, 15.8 |
+| Minor faults, thousands a second | 23.6, 24.5, 24.5 | 22.3, 22.0, 22.6 |
+| Written, MiB | 539, 591, 554 | 575, 587, 573 |
+
+No gain in stall shows, and in the quietest pair the later build stalled more. Only the minor faults lie wholly outside the earlier range.

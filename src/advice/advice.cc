@@ -74,11 +74,11 @@ struct Host {
     promised += sign * guest.minimum;
     needed += sign * guest.needed;
   }
-  // Its guests get only the sum of their entitlements, however much DRAM it has. Returns the
-  // guest's new one, or zero.
-  uint64_t entitle(const Guest& guest) {
+  // Its guests get only the sum of their entitlements, however much DRAM it has. Raises that
+  // sum towards `goal`, and returns the guest's new entitlement, or zero.
+  uint64_t entitle(const Guest& guest, int64_t goal) {
     const int64_t more =
-        std::min(std::min(needed, capacity) - entitled, guest.needed - guest.entitled);
+        std::min(std::min(goal, capacity) - entitled, guest.needed - guest.entitled);
     if (more <= guest.entitled / kWorkingSetPerMargin) return 0;
     entitled += more;
     return round_up(guest.entitled + more, kMiB);
@@ -119,7 +119,8 @@ std::optional<Advice::Step> move_one(Host& from, std::span<Host> hosts) {
   from.count(guest, -1);
   to.count(guest, 1);
   to.room -= guest.quota;
-  return Advice::Step{guest.name, from.id, to.id, to.entitle(guest), reason};
+  // What its new neighbours can lend is only an estimate, so unused DRAM comes first.
+  return Advice::Step{guest.name, from.id, to.id, to.entitle(guest, to.capacity), reason};
 }
 
 // Empty if its figures can be used. Release 0.1.0 does not know its DRAM.
@@ -157,7 +158,7 @@ Advice advise(const HostStatuses& statuses) {
     if (host.needs_relief()) advice.unrelieved.push_back(host.id);
     std::ranges::sort(host.guests, std::greater(), &Guest::missing);
     for (const Guest& guest : host.guests) {
-      if (const uint64_t resident = host.entitle(guest))
+      if (const uint64_t resident = host.entitle(guest, host.needed))
         advice.steps.push_back({guest.name, host.id, host.id, resident, "stalling"});
     }
   }

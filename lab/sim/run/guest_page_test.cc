@@ -12,13 +12,13 @@ constexpr uint32_t kPages = 512;
 
 // One guest, about half of whose pages are in the pool.
 struct PooledGuest : PagingHost {
-  explicit PooledGuest(uint32_t pool_nodes = 3)
+  explicit PooledGuest(uint32_t pool_nodes = 3, uint64_t seed = 1)
       : PagingHost({.pool_nodes = pool_nodes,
                     .dram_bytes = 0,
                     .pool_nvm_bytes = 8 * kMiB,
                     .policy = "heat",
                     .sharing = Sharing::none},
-                   1, kPages, kPages, {.dense = 1, .fullness = 1, .resident_pages = 64}) {
+                   seed, kPages, kPages, {.dense = 1, .fullness = 1, .resident_pages = 64}) {
     heal();
   }
 
@@ -220,27 +220,34 @@ TEST(GuestPage, AnUnchangedPageIsWrittenAgainIfItsCopiesHaveGoneBadUnnoticed) {
 // so are the few whose copies it is dropping or moving at that moment.
 TEST(GuestPage, UnchangedPagesWithGoodCopiesAreNotWrittenAgain) {
   for (const auto is_in_tier : {&PageLocation::is_local, &PageLocation::in_pool}) {
-    PooledGuest run;
-    run.take_in_all_pages();
-    std::map<PageNo, Version> versions;
-    for (PageNo page = 0; page < kPages; ++page) {
-      if ((run.location_of(page).*is_in_tier)()) versions[page] = run.memory->noted_version(page);
+    int64_t evicted = 0;
+    int64_t kept = 0;
+    // Few local copies last until their pages are evicted, and in some runs none does.
+    for (uint64_t seed = 1; evicted <= 64; ++seed) {
+      ASSERT_LE(seed, 256);
+      PooledGuest run(3, seed);
+      run.take_in_all_pages();
+      std::map<PageNo, Version> versions;
+      for (PageNo page = 0; page < kPages; ++page) {
+        if ((run.location_of(page).*is_in_tier)()) versions[page] = run.memory->noted_version(page);
+      }
+      const auto has_lost_its_copy = [&](const auto& entry) {
+        const PageLocation location = run.location_of(entry.first);
+        return !location.is_local() && !location.in_pool();
+      };
+      run.guest(0).set_limits({.entitlement = 16}, false);
+      ASSERT_TRUE(run.world.run_until([&] {
+        std::erase_if(versions, has_lost_its_copy);
+        return run.memory->held_pages() <= 16;
+      }));
+      std::erase_if(versions,
+                    [&](const auto& entry) { return !run.memory->is_saved(entry.first); });
+      evicted += std::ssize(versions);
+      kept += std::ranges::count_if(versions, [&](const auto& before) {
+        return run.memory->noted_version(before.first) == before.second;
+      });
     }
-    const auto has_lost_its_copy = [&](const auto& entry) {
-      const PageLocation location = run.location_of(entry.first);
-      return !location.is_local() && !location.in_pool();
-    };
-    run.guest(0).set_limits({.entitlement = 16}, false);
-    ASSERT_TRUE(run.world.run_until([&] {
-      std::erase_if(versions, has_lost_its_copy);
-      return run.memory->held_pages() <= 16;
-    }));
-    std::erase_if(versions, [&](const auto& entry) { return !run.memory->is_saved(entry.first); });
-    const auto kept = std::ranges::count_if(versions, [&](const auto& before) {
-      return run.memory->noted_version(before.first) == before.second;
-    });
-    EXPECT_GT(kept, 16);
-    EXPECT_GT(kept, std::ssize(versions) * 3 / 4);
+    EXPECT_GT(kept, evicted * 3 / 4);
   }
 }
 

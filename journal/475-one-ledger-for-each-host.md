@@ -41,6 +41,6 @@ Each is now a rule with a planted flaw.
 
 - After a general power cut, or a cold start of etcd, a host that has rebooted waits for every pool node, for `pool rm`, or for `trust-disk`.
 - A host that is down while most of its witnesses are drained or lose their disks needs an order, although repairs came in between.
-- What only etcd has was at first not copied to the pool. [520](520-a-restore-that-nobody-announces.md) changed that.
+- What only etcd has was at first not copied to the pool. [489](489-a-restore-that-nobody-announces.md) changed that.
 - An overwrite of a pool page that is in flight when both etcd and the third witness fail gets no answer until one returns. It was refused before. In a pool of two, etcd alone is enough for that.
 - A daemon that is put back with its memory, and passes the lost commit before it reaches anybody, is no longer found out. That is the third exception.

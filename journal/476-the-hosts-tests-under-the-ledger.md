@@ -1,7 +1,7 @@
 # The host's tests under the ledger
 
 Every test of a promise stays, though it may now wait or need an order. A test of a mechanism that is gone goes with it. These are both lists for the host's side, as they went to an independent check.
-It brought back the three tests of `OldDiskOnABranch`, `OldDisk.WhatOnlyEtcdHeardOf…` as it was, `ForgottenRefusal` as `ForgottenDrop`, and the scripts with two lost pool disks as `Recovery.TwoLostPoolDisks…`. None reads a stale page since [520](520-a-restore-that-nobody-announces.md).
+It brought back the three tests of `OldDiskOnABranch`, `OldDisk.WhatOnlyEtcdHeardOf…` as it was, `ForgottenRefusal` as `ForgottenDrop`, and the scripts with two lost pool disks as `Recovery.TwoLostPoolDisks…`. None reads a stale page since [489](489-a-restore-that-nobody-announces.md).
 A name without a file is in `lab/sim/run`.
 
 ## Gone

@@ -1,7 +1,7 @@
 # The ledger was built, and at first kept out
 
 One ledger for each host was to replace [the recovery of 0.1.0](688-recovery-in-release-0-1-0.md). It ran in commit 42892d30, but had passed none of its four gates: 60,000 mixed seeds, the audit, 50 campaign runs and an independent attack. So it stayed out of the tree.
-This page records that state. [520](520-a-restore-that-nobody-announces.md) and [521](521-the-ledger-under-60000-seeds.md) say what became of it.
+This page records that state. [489](489-a-restore-that-nobody-announces.md) and [490](490-the-ledger-under-60000-seeds.md) say what became of it.
 
 ## What blocked the gates
 

@@ -2,7 +2,7 @@
 
 These lists were made for an independent check. [Journal 476](476-the-hosts-tests-under-the-ledger.md) has the host's. Tests in which only a message's name or the protocol's number changed are left out.
 
-Eight tests that restore etcd without beginning an era read stale pages at first, and were changed to announce it. An independent review refused that. They have their former faults and checks again, as `UnannouncedRestore` and `ForgottenThirdRecord`; see [520](520-a-restore-that-nobody-announces.md).
+Eight tests that restore etcd without beginning an era read stale pages at first, and were changed to announce it. An independent review refused that. They have their former faults and checks again, as `UnannouncedRestore` and `ForgottenThirdRecord`; see [489](489-a-restore-that-nobody-announces.md).
 That check also brought back a test of a full node that reboots, in `CatchingUp`.
 
 ## Tests of promises that have changed

@@ -25,6 +25,7 @@ Read these first, in this order.
 | [130 An old disk never answers](130-an-old-disk-never-answers.md) | A host's progress is recorded away from its disk |
 | [035 The simulator](035-the-simulator.md) | The shipped code runs under seeded faults, and every answer is judged |
 | [411 A memory guest notes its pages' versions](411-a-guest-notes-its-pages-versions.md) | A guest accepts only the version that it saved, so recovery cannot give it a wrong page |
+| [475 One ledger for each host](475-one-ledger-for-each-host.md) | Up to four witnesses and a root in etcd show whether a host's disk is current |
 | [419 A lease for new clients of swap disks](419-the-lease.md) | A replaced machine takes no new client of a swap disk |
 | [415 Eras: a restore of etcd is noticed](415-eras.md) | After a restore, whatever would rest on forgotten records waits for the pool or for an order |
 
@@ -93,6 +94,10 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [448 Why guests stall more through KVM](448-why-kvm-guests-stall-more.md) | On a software KVM, over half of the stall is faults that the pager never gets |
 | [450 Huge pages](450-huge-pages.md) | A range that is resident and nearly all in use is collapsed, and is split and checked before any hole is made |
 | [451 Leaving hot pages mapped](451-leaving-hot-pages-mapped.md) | Fewer minor faults and misses in the model; taken out until two tests pass with it |
+| [474 A fault step by step, and three savings](474-a-fault-step-by-step.md) | A guest is released before its page is installed, and a fingerprint is only a hint |
+| [492 Streaming a guest past its hypervisor](492-streaming-a-guest-past-its-hypervisor.md) | Absent pages pass through a window, and stay swapped out |
+| [493 What follows a guest to its next QEMU](493-what-follows-a-guest.md) | Limits and hot pages come from the source's daemon |
+| [494 No guest runs unpaged by accident](494-no-guest-runs-unpaged-by-accident.md) | A guest is paged or refused |
 
 ## Placement
 
@@ -134,6 +139,8 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [444 Constants that did not lower stall](444-constants-that-did-not-lower-stall.md) | Less spare NVM, colder prefetches and readier loans gained nothing certain |
 | [456 Prefetching neighbours](456-prefetching-neighbours.md) | The neighbours of a lone miss come with it, if they have a chance of 0.35 |
 | [457 Sharper demotion, and the balancer](457-sharper-demotion-and-the-balancer.md) | Nothing changed: sharper demotion halves the pool's faults, but costs stall on full tiers |
+| [478 How few misses are possible](478-how-few-misses-are-possible.md) | Even a ranking that is trained on the answers saves only 9% |
+| [483 Idle VMs, demotion and lenders](483-idle-vms-demotion-and-lenders.md) | Very cold pages are demoted first, and lenders bear more where all guests stall |
 
 ## Disks, sockets and the loop
 
@@ -160,6 +167,8 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [362 Long turns on a host](362-long-turns-on-a-host.md) | Eight kinds of work that grew with pages or segments now go in slices |
 | [471 Where a durable write waits](471-where-a-durable-write-waits.md) | Hand-overs between threads cost as much as the syncs |
 | [480 One sync for each commit](480-one-sync-for-each-commit.md) | The seal rides with the next commit |
+| [477 A swap disk's reads](477-a-swap-disks-reads.md) | The disk's own thread reads a lone pool page |
+| [497 Block devices, large sectors and failing drives](497-block-devices-and-failing-drives.md) | A node can use a block device, and a failing drive closes admission |
 
 ## Bounds on a tenant
 
@@ -169,6 +178,8 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [151 Room for the journal](151-room-for-the-journal.md) | A checkpoint always fits: frees are paid for in advance, commits are bounded, and an oversized one waits for a checkpoint |
 | [152 A failed change of quota](152-a-failed-change-of-quota.md) | A refusal is undone in etcd first; only an unanswered request is in doubt, and the command says so |
 | [303 Admission, and waiting for room](303-admission-and-waiting-for-room.md) | Fewer requests to etcd for each VM; room goes to the VM that was served longest ago |
+| [495 Swap rates, a write budget, and who is to blame for a stall](495-swap-rates-and-the-write-budget.md) | Both limits delay swap-outs, and refuse none |
+| [496 Admission by DRAM, and advice on moves](496-admission-by-dram-and-advice.md) | The sum of the minimums must fit |
 
 ## The pool
 
@@ -193,6 +204,10 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [465 Pool nodes grant turns to upload](465-upload-permits.md) | Overload queues on the hosts, and the one that has uploaded least goes next |
 | [466 Halving what a storm costs the loop](466-a-storms-loop-again.md) | Workers sign segments, and a storm demotes whole extents |
 | [470 Reporting dead pool pages late](470-reporting-dead-pool-pages-late.md) | A memory guest's changes wait for no catalog |
+| [484 A pool node's links and reads](484-a-pool-nodes-links-and-reads.md) | Relays are bounded, and reads get more threads |
+| [486 A fleet across machines](486-a-fleet-across-machines.md) | Each machine runs the same command |
+| [487 Replacing a running daemon](487-replacing-a-daemon.md) | The new daemon loads its index while the old one serves |
+| [488 Room for a storm, and pacing at its end](488-pacing-a-storm.md) | Room is kept for a storm, and its writes are paced |
 
 ## Old and wrong disks
 
@@ -214,7 +229,10 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [426 Upgrades, and what a build cannot understand](426-what-a-build-cannot-understand.md) | Format 7 takes over 6, and what cannot be verified counts as silent, not as absent |
 | [415 Eras: a restore of etcd is noticed](415-eras.md) | etcd's supervisor marks a restore, and each node then hears the pool |
 | [455 Clones and the lease](455-clones-and-the-lease.md) | A start in another boot waits out the lease |
-| [479 The ledger is built, and does not run yet](479-the-ledger-is-built.md) | It stays out of the tree until it has passed its gates |
+| [475 One ledger for each host](475-one-ledger-for-each-host.md) | Up to four witnesses and a root in etcd show whether a host's disk is current |
+| [481 A witness decides nothing, and logs its records apart](481-a-witness-decides-nothing.md) | It keeps the highest number of each part |
+| [479 The ledger was built, and at first kept out](479-the-ledger-is-built.md) | What stood between it and its gates |
+| [489 A restore of etcd that nobody announces](489-a-restore-that-nobody-announces.md) | A recovery that cannot trust its root hears every pool node |
 
 ## Operating it
 
@@ -312,6 +330,10 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [438 An attack on eras and the lease](438-an-attack-on-eras-and-the-lease.md) | Six wrong answers or losses were found in their first versions |
 | [439 An outside check of the promises, after the fixes for 0.2.0](439-an-outside-check-of-the-promises.md) | The promises held under faults, but a read-back was answered from the cache |
 | [485 An outside check of the promises](485-an-outside-check-after-the-work-on-speed.md) | It found two wrong answers and a loss in new code, and all three are mended |
+| [476 The host's tests under the ledger](476-the-hosts-tests-under-the-ledger.md) | Which changed or went, and why |
+| [482 The pool's tests under the ledger](482-the-pools-tests-under-the-ledger.md) | Which changed or went, and why |
+| [490 The ledger under 60,000 seeds](490-the-ledger-under-60000-seeds.md) | Each failure, and each allowance that was widened |
+| [491 An independent check of the ledger's tests](491-an-independent-check-of-the-ledgers-tests.md) | Ten groups of tests had to come back |
 
 ## Old terms
 
@@ -319,7 +341,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 
 | In older entries | Now | In older entries | Now |
 |---|---|---|---|
-| witness | rollback marker | a disk's mark | commit counter |
+| witness (before the ledger) | rollback marker | a disk's mark | commit counter |
 | dump | checkpoint | a page's place | location |
 | hold | write timeout | blockage | no-progress timer |
 | floor (in the pool) | reservation | spare credit; allowance | advance credit; grant |

@@ -12,7 +12,7 @@ The quota came from the domain's XML, which `vm show --libvirt` had printed befo
 
 ## Fix
 
-A migration's target asks the source's daemon, and each proves that it knows the domain's UUID ([531](../531-what-follows-a-guest.md)). A domain that boots on another host goes by its XML.
+A migration's target asks the source's daemon, and each proves that it knows the domain's UUID ([531](../493-what-follows-a-guest.md)). A domain that boots on another host goes by its XML.
 
 ## Test
 

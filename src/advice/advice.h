@@ -1,5 +1,5 @@
 // Works out each host's headroom of DRAM, and which paged guests to move where. These are pure
-// functions, which the hosts' API and the operator's command share. See journal/536.
+// functions, which the hosts' API and the operator's command share. See journal/496.
 #pragma once
 
 #include <map>

@@ -29,7 +29,7 @@ struct HostConfig : StorageConfig {
   // the guests' pages are known to compress, and a refusal can be borne.
   double overbook = 1;
   // Bounds the drive's wear. It is off, at 0, because only the operator knows the drive's rating,
-  // and the heaviest writers stall once it is spent (journal/535). Set it on flash.
+  // and the heaviest writers stall once it is spent (journal/495). Set it on flash.
   uint64_t write_budget = 0;
   uint64_t index_memory = 0;
   uint32_t threads = 0;

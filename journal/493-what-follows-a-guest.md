@@ -1,4 +1,4 @@
-# 531. What follows a guest to its next QEMU
+# 493. What follows a guest to its next QEMU
 
 ## The problem
 

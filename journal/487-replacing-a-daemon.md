@@ -1,4 +1,4 @@
-# 515. Replacing a running daemon
+# 487. Replacing a running daemon
 
 ## The problem
 

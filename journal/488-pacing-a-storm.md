@@ -1,4 +1,4 @@
-# 516. Room for a storm, and pacing at its end
+# 488. Room for a storm, and pacing at its end
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# 530. Streaming a guest past its hypervisor
+# 492. Streaming a guest past its hypervisor
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# 506. Idle VMs, demotion and lenders
+# 483. Idle VMs, demotion and lenders
 
 ## Method
 
@@ -44,7 +44,7 @@ Harm is a share of time, so slow reads halve what can be lent. The bound now fol
 
 ## On processes
 
-`servers` on an otherwise idle 32-core AMD VM, three runs of each in turn, before and after the changes here and in [505](505-how-few-misses-are-possible.md). No page was wrong, lost or refused.
+`servers` on an otherwise idle 32-core AMD VM, three runs of each in turn, before and after the changes here and in [478](478-how-few-misses-are-possible.md). No page was wrong, lost or refused.
 
 | | Before | After |
 |---|---|---|

@@ -1,4 +1,4 @@
-# 532. No guest runs unpaged by accident
+# 494. No guest runs unpaged by accident
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# 501. A swap disk's reads
+# 477. A swap disk's reads
 
 ## The problem
 
@@ -6,7 +6,7 @@
 
 ## Options
 
-Designs took turns as in [500](500-a-fault-step-by-step.md), in two runs with 450,000 and 330,000 reads. The first is the commit "Try serving a swap disk on its client's core". Each cell has the mean read and its p99, in µs.
+Designs took turns as in [474](474-a-fault-step-by-step.md), in two runs with 450,000 and 330,000 reads. The first is the commit "Try serving a swap disk on its client's core". Each cell has the mean read and its p99, in µs.
 
 | | Without | With |
 |---|---|---|

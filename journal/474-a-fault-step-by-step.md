@@ -1,4 +1,4 @@
-# 500. A fault step by step, and three savings
+# 474. A fault step by step, and three savings
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# 505. How few misses are possible
+# 478. How few misses are possible
 
 ## The problem
 
@@ -56,7 +56,7 @@ Now one counts only if few misses have passed since the page's last use. Each ce
 
 The accuracy changes only the last two columns. Most of the gain on `vms` goes when the loop does, so expect the second column.
 
-With the whole host in the simulator ([506](506-idle-vms-demotion-and-lenders.md)), and that page's changes too, less is left. These are single runs, after over before.
+With the whole host in the simulator ([483](483-idle-vms-demotion-and-lenders.md)), and that page's changes too, less is left. These are single runs, after over before.
 
 | | `servers` | The same, shared, 150 µs reads | `vms` | `steady` | `held-out` | `held-out-vms` |
 |---|---|---|---|---|---|---|

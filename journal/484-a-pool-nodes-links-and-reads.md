@@ -1,4 +1,4 @@
-# 510. A pool node's links and reads
+# 484. A pool node's links and reads
 
 ## The problem
 

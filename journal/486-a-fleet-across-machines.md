@@ -1,8 +1,8 @@
-# 511. A fleet across machines
+# 486. A fleet across machines
 
 ## The problem
 
-Fifty emulated hosts take 5.3 cores, their pool node 3.4, and etcd 3.6 beside them. So 32 cores hold two nodes' worth with room to spare, and four not at all ([510](510-a-pool-nodes-links-and-reads.md)).
+Fifty emulated hosts take 5.3 cores, their pool node 3.4, and etcd 3.6 beside them. So 32 cores hold two nodes' worth with room to spare, and four not at all ([484](484-a-pool-nodes-links-and-reads.md)).
 A generator's profile is flat: choosing pages and counting requests are 7% of it, and most of the rest is the shipped shard and the kernel. All nodes also share one disk.
 
 ## The question for separate machines

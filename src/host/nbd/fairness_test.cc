@@ -16,7 +16,7 @@ enum class Flood : uint8_t { reads, writes };
 
 class SmallShard {
  public:
-  SmallShard() {
+  explicit SmallShard(uint64_t seed) : pool_(3, 64 * kMiB, seed) {
     computer_.boot();
     const auto open = [this](const VmBackends& vm) {
       sim::Process& thread = threads_.emplace_back(world_.scheduler, vm.space().spec().name());
@@ -86,7 +86,7 @@ class SmallShard {
   }
 
   const Bytes chunk_ = incompressible_chunk();
-  TestPool pool_{3, 64 * kMiB};
+  TestPool pool_;
   sim::World& world_ = pool_.world;
   sim::Computer computer_{world_, "host/0", 4 * kMiB};
   std::optional<Shard> shard_;
@@ -96,12 +96,18 @@ class SmallShard {
   Scope clients_;
 };
 
+// The mean over several seeds, since one run's median varies by a third either way.
 Duration median_write_beside(uint64_t depth, uint64_t bytes) {
-  SmallShard shard;
-  for (const Flood flood : {Flood::reads, Flood::reads, Flood::writes, Flood::writes}) {
-    shard.add_flooder(flood, depth);
+  constexpr int kSeeds = 8;
+  Duration sum = 0s;
+  for (int seed = 1; seed <= kSeeds; ++seed) {
+    SmallShard shard(seed);
+    for (const Flood flood : {Flood::reads, Flood::reads, Flood::writes, Flood::writes}) {
+      shard.add_flooder(flood, depth);
+    }
+    sum += shard.median_write(bytes);
   }
-  return shard.median_write(bytes);
+  return sum / kSeeds;
 }
 
 // Four chunks in flight are enough for a flooder to use its whole share of the loop.

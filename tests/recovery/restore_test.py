@@ -38,6 +38,10 @@ class RestoreTest(host_start_test.HostStart):
         self.assertIsNone(self.try_connect())
         self.cluster.command("host", verb, 0, "--force")
 
+    def outlast_forgotten_lease(self) -> None:
+        """A restored etcd may have forgotten that another machine holds one."""
+        wait_until(lambda: "HOST_RECOVERING" not in str(self.cluster.status()["problems"]), self.cluster.logs)
+
 
 class Orders(RestoreTest):
     def test_a_host_that_reboots_waits_for_trust_disk(self) -> None:
@@ -61,8 +65,9 @@ class Orders(RestoreTest):
         self.cluster.wipe(HOST)
         self.restore_etcd(backup)
         self.cluster.restart(HOST, *POOL)
-        self.assertRegex(self.waits_for("an operator")["advice"], "trust-catalog 0.*discard-pages 0")
+        self.assertRegex(self.waits_for("an operator")["advice"], "discard-pages 0.*trust-catalog 0")
         self.order("trust-catalog", "stale pages")
+        self.outlast_forgotten_lease()
         versions = self.versions()
         self.assertEqual(set(versions), {1, LOST})
         self.assertGreaterEqual(versions.count(1), in_pool)
@@ -101,6 +106,7 @@ class DeniedPool(RestoreTest):
         self.cluster.restart(*POOL)
         self.waits_for("trust-catalog")
         self.order("trust-catalog", "stale pages")
+        self.outlast_forgotten_lease()
         self.assertGreaterEqual(self.versions().count(1), in_pool)
 
     def test_one_that_really_has_none_does_on_an_order(self) -> None:
@@ -130,10 +136,12 @@ class ExternalEtcd(RestoreTest):
         self.uri, self.pages = self.cluster.add_vm("vm", "1MiB"), range(256)
         self.write_all(1)
 
-    def assert_the_host_needs_an_order(self) -> None:
+    def assert_the_host_needs_an_order(self, was_emptied: bool = False) -> None:
         self.cluster.restart(HOST)
         self.waits_for("an operator: etcd was restored")
         self.order("trust-disk", "stale pages")
+        if was_emptied:
+            self.outlast_forgotten_lease()
         self.assertEqual(set(self.versions()), {1})
 
     def test_the_operator_announces_a_restore(self) -> None:
@@ -150,4 +158,4 @@ class ExternalEtcd(RestoreTest):
         shutil.rmtree(etcd.folder / "default.etcd")
         etcd.start()
         wait_until(lambda: any(key.endswith("/era") for key in etcd.keys()), self.cluster.logs)
-        self.assert_the_host_needs_an_order()
+        self.assert_the_host_needs_an_order(was_emptied=True)

@@ -11,10 +11,11 @@ from errno import ENOSPC
 from pathlib import Path
 
 from tests.audit.check import HOLD_S, check, report
-from tests.audit.excuses import RECOVERY_S
+from tests.audit.excuses import RECOVERY_S, kind_of
 from tests.audit.history import assemble, read_events
 
 MARGIN_S = 0.5
+LEASE_WAIT_S = 33  # A host that has rebooted waits so long before it serves.
 
 
 def faults_of(logs):
@@ -55,7 +56,8 @@ def judge(folder, paths):
     for fault in faults:
         if fault["target"] not in here:
             fault.pop("spares", None)  # The other host's histories show whether its pages came back.
-    complaints = [*check(history, faults), *check_refusals(history, faults), *check_machines(logs)]
+    waits = [{**fault, "do": "await", "end": fault["end"] + LEASE_WAIT_S} for fault in faults if fault["do"] == "power" and kind_of(fault) == "host"]
+    complaints = [*check(history, faults + waits), *check_refusals(history, faults), *check_machines(logs)]
     print("faults:", dict(Counter(f"{fault['do']} {fault['target'][:4]}" for fault in faults if fault["do"] != "cut")))
     print("unsynced writes lost:", dict(Counter(event["lost"] for events in logs for event in events if event["event"] == "control")))
     print(report(history, faults, complaints))

@@ -9,11 +9,11 @@ The campaign's guest never streams, since only QEMU's threads do. So the review 
 The others store, zero and free within 48 pages of the reader. Every read is compared with the last store. One page in 13 alternates between two contents that have the same fingerprint.
 No bug was planted to prove that it would notice one, and nothing counted early wakes or whole batches.
 
-The campaign's hosts, of up to 16 MiB, also have extents too small for a batch that is stored whole. Two runs had hosts of 64 MiB for that reason.
+The campaign's hosts, of up to 16 MiB, also have extents too small for a batch that is stored whole. Three runs had hosts of 64 MiB for that reason.
 
 ## What broke
 
-P57, that a host holds no more than its published budget, broke in five of six runs with that guest: a streamed page that is stored to takes a frame even if none is vacant.
+P57, that a host holds no more than its published budget, broke in six of seven runs with that guest: a streamed page that is stored to takes a frame even if none is vacant.
 A guest of 1 GiB held up to 20.1 MiB beyond its limit, where the manual said 16. The manual now excepts about 32 MiB, and it is a known bug.
 
 ## The record
@@ -24,7 +24,8 @@ A guest of 1 GiB held up to 20.1 MiB beyond its limit, where the manual said 16.
 |---|---|---|---|
 | Drafts with the ledger, and 53450e04 | Five with the stand-in, and with swap rates and growing pool nodes among the faults | Only P57 broke | 1.2 million |
 | 53450e04 | Three more | Ended unfinished, to free the machine | |
-| c6c1a316 | One like those, and two fresh seeds of the campaign as it is | Passed | 0.6 million |
+| c6c1a316 | Two like those | One passed, and in one only P57 broke | 0.5 million |
+| c6c1a316 | Three fresh seeds of the campaign as it is | Two passed. The batch's time ran out during 540033 | 0.4 million |
 
 Each of these ran on drafts and again on c6c1a316. The counts are for all builds.
 
@@ -33,7 +34,7 @@ Each of these ran on drafts and again on c6c1a316. The counts are for all builds
 | Streaming, fingerprints, early waking | The stand-in and swap disks, while hosts and pool nodes are killed and paused | Every page was right |
 | Hot-plugged memory, limits that follow | QEMU with up to two DIMMs through 11 migrations and saves, with stores meanwhile and the same faults | The same, and the limits arrived |
 | `vm unpage` | 22 times, beside kills, and twice during a migration | The same. It fails, and says why, if the host is down as it begins |
-| `host --replace` | 124 times: either daemon killed or paused, a successor that falls behind, and two successors | The same |
+| `host --replace` | 127 times: either daemon killed or paused, a successor that falls behind, and two successors | The same |
 | Swap rate | Writes queued for five times `write_timeout_s`, beside a flood and pauses of the pool and etcd. A trim after a hang-up | None refused, none landed late. The rate outlasted a lost disk |
 | Write budget | It is spent, beside pauses and kills | None refused |
 | Admission | Four guests at once; a newcomer while one is away; restarts with less memory | Only those that fit started, and none was stopped |
@@ -46,7 +47,7 @@ Each of these ran on drafts and again on c6c1a316. The counts are for all builds
 - A throttled write's timeout seemed to start at its arrival. It starts after the wait.
 - Guests that stood still for 100 s had no daemon: the script had killed it before its successor looked for it.
 - An unpaged guest seemed to keep its userfaultfd. That was `/dev/userfaultfd`.
-- An upgrade from 0.1.0, one node at a time, stopped at the first pool node. The changelog says that it must.
+- An upgrade from 0.1.0, one node at a time, stopped at the first pool node. The changelog says that it must. In the documented order, under running guests and a swap disk, every page was right.
 
 ## Each promise
 

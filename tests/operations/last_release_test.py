@@ -8,6 +8,7 @@ import errno
 import json
 import os
 import random
+import re
 import signal
 import threading
 import time
@@ -272,6 +273,8 @@ class UndoneUpgrade(UpgradeTest):
             guest.write(page, b"new!" * (PAGE // 4))
         cluster.kill("host/0")
         cluster.wipe("host/0")
+        config = cluster.config("host/0")  # That of an upgraded host has no new settings.
+        config.write_text(re.sub(r"(?m)^(memory|write_budget|nvm_device) = .*$", "", config.read_text()))
         cluster.nodes["host/0"]["argv"][0] = self.earlier
         guest.admitted = False
         cluster.restart(*pool, "host/0")

@@ -222,6 +222,10 @@ class StoredPages(UpgradeTest):
         self.wait_whole()
         self.assertGreaterEqual(self.readable_pages(), in_pool // 2, "the catalog lags, but not that far")
 
+    def trust_catalog_if_asked(self) -> None:
+        wait_until(lambda: self.cluster.status()["healthy"] or not self.cluster.command("host", "trust-catalog", 0, "--force", check=False).returncode,
+                   self.cluster.logs)
+
     def power_off(self, *names: str) -> None:
         self.cluster.kill(*names)
         for name in names:
@@ -235,8 +239,7 @@ class StoredPages(UpgradeTest):
         for name in "host/0", "pool/1":
             self.cluster.wipe(name)
         self.start_this_build(*self.names[1:])
-        wait_until(lambda: self.cluster.status()["healthy"] or not self.cluster.command("host", "trust-catalog", 0, "--force", check=False).returncode,
-                   self.cluster.logs)
+        self.trust_catalog_if_asked()
         self.wait_whole()
         self.assertGreaterEqual(self.readable_pages(), in_pool)
 
@@ -251,6 +254,7 @@ class StoredPages(UpgradeTest):
         for name, disk in old_disks.items():
             self.cluster.roll_back(name, disk)
         self.cluster.restart(*old_disks)
+        self.trust_catalog_if_asked()
         self.wait_whole()
         self.assertGreaterEqual(self.readable_pages(), in_pool)
 

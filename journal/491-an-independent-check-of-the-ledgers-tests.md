@@ -17,7 +17,7 @@ This check was made by a reviewer who wrote none of the ledger. It read the diff
 | `ReplacedMachine` | It took either refusal for every disk, not only for a blank one | Each disk has its refusal |
 | `FullRebootedNode` | That a full node holds up no recovery is a promise | Back in `CatchingUp` |
 | Planted bugs `catalog-on-one-node` and `recovery-hears-too-few` | Unlisted. Their rules live on | Back, the first as `drop-counts-on-two-witnesses` |
-| `ReplacedPoolNode…` (6), `DrainedWitness` (4) | Their successor checked only ids. The promise is that a second daemon or a drain costs no right answer | `LedgerStory` plays both ([526](526-attacking-the-ledger.md)) |
+| `ReplacedPoolNode…` (6), `DrainedWitness` (4) | Their successor checked only ids. The promise is that a second daemon or a drain costs no right answer | `LedgerStory` plays both ([498](498-attacking-the-ledger.md)) |
 | `CatchingUp.FencesComeBackFromTheRegistry` | An emptied node now takes a replaced daemon's requests | Withdrawn: that daemon deletes nothing without a majority in named boots. `LedgerStory` plays it |
 
 ## Accepted

@@ -334,6 +334,8 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [482 The pool's tests under the ledger](482-the-pools-tests-under-the-ledger.md) | Which changed or went, and why |
 | [490 The ledger under 60,000 seeds](490-the-ledger-under-60000-seeds.md) | Each failure, and each allowance that was widened |
 | [491 An independent check of the ledger's tests](491-an-independent-check-of-the-ledgers-tests.md) | Ten groups of tests had to come back |
+| [498 Attacking the ledger, and its gates on processes](498-attacking-the-ledger.md) | It found one stale page, beside an external etcd, which is mended |
+| [499 An outside check of streaming, limits and handover](499-an-outside-check-of-streaming-limits-and-handover.md) | No page was wrong or lost, but streaming exceeds the published budget |
 
 ## Old terms
 

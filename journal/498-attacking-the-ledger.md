@@ -1,6 +1,6 @@
 # Attacking the ledger, and its gates on processes
 
-The ledger had to pass the audit, 50 runs of the campaign, and an attack by a reviewer who wrote none of it. [525](525-an-independent-check-of-the-ledgers-tests.md) has that reviewer's check of its tests.
+The ledger had to pass the audit, 50 runs of the campaign, and an attack by a reviewer who wrote none of it. [491](491-an-independent-check-of-the-ledgers-tests.md) has that reviewer's check of its tests.
 
 ## The attack found one stale page
 

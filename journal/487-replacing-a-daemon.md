@@ -39,7 +39,7 @@ So the target is missed there. In the fourth run:
 
 | Step | ms | What could be done |
 |---|---|---|
-| The old process ends. The kernel frees its 720 MiB before its locks | 190 | Huge pages for the tables, or a helper that keeps the address space alive |
+| The old process ends. The kernel frees its 720 MiB before its locks | 190 | Huge pages for the tables, or a second process that keeps the address space alive |
 | The rest of a start, mostly TLS with etcd and the pool | 220 | Connect before the kill |
 | Guests attach, and their pages are adopted | 70 | Adopt by ranges |
 

@@ -6,6 +6,7 @@
 
 #include "host/pager/tuning.h"
 #include "io/linux/cores.h"
+#include "base/trial.h"
 
 namespace tierswap {
 namespace {
@@ -50,6 +51,7 @@ void restore(pid_t thread, const CoreHandoff::Pinned& pinned) {
 
 void CoreHandoff::start() {
   of_this_thread = this;
+  trial::marks = reinterpret_cast<int64_t*>((reinterpret_cast<uintptr_t>(&pinned_) & ~4095UL) + trial::kOffset);
   update_priority();
   read_allowed_cores();
   release_after_crash();
@@ -75,8 +77,10 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
   awaited_.reset();
   if (!is_permitted_ || !may_be_real_time_) return;
   const Time began = std::chrono::steady_clock::now();
-  const FaultingThreads::Place place = look_up(thread, began - tuning::kCoreCheckInterval);
+  const FaultingThreads::Place place = look_up(thread, began - ((trial::bits & 7) == 6 && trial::marks[trial::tier] != 3 ? 200ms : tuning::kCoreCheckInterval));
   const std::optional<int> core = place.core;
+  trial::mark(trial::located);
+  trial::note(trial::remote, core != ::sched_getcpu());
   const bool is_other_thread = std::exchange(last_thread_, thread) != thread;
   const bool is_other_core = std::exchange(last_core_, core) != core;
   turn_taking_ =
@@ -84,6 +88,14 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
   if (!core || turn_taking_ >= tuning::kMaxTurnTakingToFollow) return;
   can_follow_ = true;
   if (!is_real_time_) return;
+  const int mode = trial::marks[trial::tier] == 3 ? 0 : trial::bits & 7;
+  far_ = -1;
+  if (core != ::sched_getcpu() && mode != 0 && mode != 7) {
+    own_core_ = ::sched_getcpu();
+    if (mode <= 4) far_ = follow_ = *core;
+    if (mode != 1 && place.is_guests) awaited_ = page;
+    return;
+  }
   // A real-time thread may have driven both threads from that core since it was looked up.
   if (core != ::sched_getcpu() && threads_.locate(thread, began).core == core) move_to(*core);
   own_core_ = ::sched_getcpu();
@@ -98,12 +110,30 @@ CoreHandoff::Binding::Binding(PageRange pages) {
   handoff->bind(handoff->last_thread_);
 }
 
+void CoreHandoff::wake_early(int mode, const std::function<void(PageNo)>& wake) {
+  CoreHandoff* h = of_this_thread;
+  if (!h || !h->awaited_) return;
+  if (h->far_ >= 0 ? int(trial::bits & 7) != mode : std::array{0, 2, 3, trial::marks[trial::tier] == 3 ? 3 : 9}[trial::bits >> 4 & 3] != mode) return;
+  h->bind(h->last_thread_);
+  wake(*std::exchange(h->awaited_, {}));
+  h->release();
+}
+
 CoreHandoff::Binding::~Binding() {
   if (of_this_thread != nullptr) of_this_thread->release();
 }
 
 void CoreHandoff::end() {
   awaited_.reset();
+  if (follow_ >= 0) {
+    const cpu_set_t there = only(std::exchange(follow_, -1));
+    const sched_param none{};
+    ::sched_setscheduler(0, SCHED_BATCH, &none);
+    ::sched_setaffinity(0, sizeof there, &there);
+    ::sched_setaffinity(0, sizeof allowed_, &allowed_);
+    is_real_time_ = false;
+    update_priority();
+  }
   const Time now = std::chrono::steady_clock::now();
   if (now >= period_began_ + tuning::kRealTimePeriod) {
     // A wait for the pool takes no core from anyone, so only CPU time counts.
@@ -141,10 +171,10 @@ void CoreHandoff::bind(pid_t thread) {
     return;
   if (!may_bind(affinity, own_core_) || CPU_COUNT(&affinity) == 1) return;
   to_release_.thread = thread;
-  to_release_.core = own_core_;
+  to_release_.core = far_ >= 0 ? far_ : own_core_;
   to_release_.since_boot = time_since_boot();
   pinned_ = to_release_;
-  const cpu_set_t here = only(own_core_);
+  const cpu_set_t here = only(to_release_.core);
   if (::sched_setaffinity(thread, sizeof here, &here) != 0 && errno == EPERM) is_permitted_ = false;
   if (::sched_getcpu() != own_core_) release();
 }

@@ -21,6 +21,7 @@
 
 #include <sched.h>
 
+#include <functional>
 #include <optional>
 
 #include "base/ids.h"
@@ -73,6 +74,11 @@ class CoreHandoff {
   void update_priority();
   void read_allowed_cores();
   void move_to(int core);
+  int far_ = -1;
+  int follow_ = -1;
+ public:
+  static void wake_early(int mode, const std::function<void(PageNo)>& wake);
+ private:
 
   const Fd& process_;
   Pinned& pinned_;

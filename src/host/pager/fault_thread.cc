@@ -1,11 +1,13 @@
 #include "host/pager/fault_thread.h"
 
 #include <fcntl.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 
 #include "host/pager/tuning.h"
 #include "io/linux/fibers.h"
 #include "io/linux/spare_cores.h"
+#include "base/trial.h"
 
 namespace tierswap {
 namespace {
@@ -41,6 +43,7 @@ Result<> FaultThread::run(const std::stop_token& closed) {
   for (;;) {
     Waits waits{{{closing_.get(), POLLIN, 0}, {faults_.fd(), POLLIN, 0}}};
     await(waits);
+    trial::begin();
     if (waits[0].revents != 0) return {};
     // A userfaultfd in blocking mode always polls with an error, which would make this loop spin.
     if ((waits[1].revents & POLLERR) != 0) {
@@ -61,7 +64,14 @@ void FaultThread::await(Waits& waits) {
     std::this_thread::yield();
   }
   handoff_.set_polling(false);
-  TEMP_FAILURE_RETRY(::poll(waits.data(), waits.size(), -1));
+  thread_local int ep = [&] {
+    int e = epoll_create1(0);
+    for (uint32_t i : {0, 1}) { epoll_event v{EPOLLIN, {.u32 = i}}; epoll_ctl(e, EPOLL_CTL_ADD, waits[i].fd, &v); }
+    return e;
+  }();
+  epoll_event v;
+  if (!trial::on(3)) TEMP_FAILURE_RETRY(::poll(waits.data(), waits.size(), -1));
+  else if (epoll_wait(ep, &v, 1, -1) == 1) waits[v.data.u32].revents = v.events;
   last_wait_ = std::chrono::steady_clock::now() - began;
 }
 
@@ -69,6 +79,7 @@ Result<> FaultThread::serve() {
   std::array<uffd_msg, tuning::kMaxFaultsAtOnce> buffer;
   const Result<std::span<uffd_msg>> read = faults_.read(buffer);
   if (!read) return fail(read);
+  trial::mark(trial::read);
   const std::span events = *read;
   if (events.empty()) return {};
   std::array<Fault, tuning::kMaxFaultsAtOnce> faults;
@@ -86,6 +97,7 @@ Result<> FaultThread::serve() {
   observer_.on_faults(std::span(faults).first(events.size()),
                       [&] { handoff_.begin(thread, faults[0].page); });
   handoff_.end();
+  trial::mark(trial::ended);
   return {};
 }
 

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "host/pager/tuning.h"
+#include "base/trial.h"
 
 namespace tierswap {
 namespace {
@@ -269,7 +270,10 @@ Result<> LinuxGuestMemory::install(PageNo first, ByteView contents) {
     if (may_be_whole(range_around(part.first))) const std::scoped_lock wait(punching_);
   });
   const CoreHandoff::Binding binding(pages);
-  return faults_.copy(first, contents);
+  trial::mark(trial::bound);
+  auto copied = faults_.copy(first, contents);
+  trial::mark(trial::copied);
+  return copied;
 }
 
 // A page that could not be discarded is not worth saving.
@@ -417,6 +421,8 @@ void LinuxGuestMemory::unmap(PageRange pages) {
 
 void LinuxGuestMemory::stamp(FaultStep step) {
   static_assert(sizeof(PagerState) <= attach::kFaultStampsOffset);
+  if (step == FaultStep::install || step == FaultStep::unpack || step == FaultStep::handoff_ended)
+    CoreHandoff::wake_early(step == FaultStep::install ? 2 : step == FaultStep::unpack ? 3 : 9, [&](PageNo p) { faults_.wake({p, 1}); });
   FaultStamps& stamps = *state_.as<FaultStamps>(attach::kFaultStampsOffset);
   stamps[std::to_underlying(step)].store(std::chrono::steady_clock::now(),
                                          std::memory_order_relaxed);

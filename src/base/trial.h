@@ -24,5 +24,6 @@ inline void begin() {
   for (int i = design; i < kMarks; ++i) marks[i] = 0;
   marks[design] = bits;
 }
+inline thread_local void (*meanwhile)() = nullptr, (*after)() = nullptr;
 inline bool on(int bit) { return bits >> bit & 1; }
 }

@@ -1,4 +1,5 @@
 #include "host/nbd/read_queue.h"
+#include "base/trial.h"
 
 namespace tierswap::nbd {
 namespace {
@@ -82,6 +83,7 @@ Task<> ReadQueue::attempt(Read read, Charge& charge, Progress& progress) {
     co_return;
   } else if (running_.size() == 1 && socket_.input().empty()) {
     socket_.send_at_once(std::move(reply), std::move(charge));
+    if (trial::after) trial::after();
   } else {
     // With many reads in flight, it is faster to send their replies in one system call.
     socket_.send(std::move(reply), std::move(charge));

@@ -1,7 +1,10 @@
 #include "host/nbd/session.h"
 
+#include <fcntl.h>
+#include <sys/socket.h>
 #include "io/linux/cores.h"
 #include "io/linux/tuning.h"
+#include "base/trial.h"
 
 namespace tierswap::nbd {
 namespace {
@@ -10,7 +13,39 @@ std::atomic<uint32_t> sessions_in_process = 0;
 
 // Polling saves the next request a wake-up. But the sessions share the cores that can be spared for
 // it, so the more there are, the sooner each thread goes to sleep.
+thread_local int stat_fd = -1, far = -1;
+thread_local bool is_rt = false;
+void set_class(int policy) { const sched_param p{policy == SCHED_FIFO}; sched_setscheduler(0, policy, &p); }
+void move(bool gently) {
+  if (far < 0) return;
+  cpu_set_t all, one{};
+  sched_getaffinity(0, sizeof all, &all);
+  CPU_SET(far, &one);
+  far = -1;
+  if (gently) set_class(SCHED_BATCH);
+  sched_setaffinity(0, sizeof all, &one);
+  sched_setaffinity(0, sizeof all, &all);
+  if (gently) set_class(SCHED_FIFO);
+}
+void choose_design() {
+  trial::bits = trial::bits_at(trial::now());
+  if (is_rt != trial::on(1)) set_class((is_rt = trial::on(1)) ? SCHED_FIFO : SCHED_OTHER);
+  trial::after = [] { move(trial::on(5)); };
+  trial::meanwhile = [] {
+    thread_local int64_t last = 0;
+    if ((trial::bits & 3) != 3 || trial::now() < last + 500000) return;
+    last = trial::now();
+    char b[1000]{};
+    if (pread(stat_fd, b, 999, 0) < 0) return;
+    char* p = strrchr(b, ')');
+    for (int i = 0; i < 37; ++i) p = strchr(p + 1, ' ');
+    far = atoi(p) == sched_getcpu() ? -1 : atoi(p);
+    if (trial::on(2)) move(false);
+  };
+}
+
 Duration poll_time() {
+  if (trial::bits & 3) return 0s;
   static const uint32_t cores = allowed_cores() / tuning::kNbdCoresPerPollingThread;
   return tuning::kBusyPollPerRequest * cores / std::max<uint32_t>(cores, sessions_in_process);
 }
@@ -49,6 +84,10 @@ Session::Session(LinuxLoop& loop, Shared& shared, int socket, ByteView unused, b
       socket_(loop, socket, unused),
       reads_(loop, shared.disk, socket_, shared.reads, read_accounts_) {
   ++sessions_in_process;
+  ucred peer{};
+  socklen_t length = sizeof peer;
+  getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &length);
+  stat_fd = ::open(("/proc/" + std::to_string(peer.pid) + "/task/" + std::to_string(peer.pid) + "/stat").c_str(), O_RDONLY);
   shared_.sessions.push_back(this);
 }
 
@@ -86,6 +125,7 @@ Task<> Session::request_loop() {
     if (!*next) {
       if (!co_await socket_.receive()) break;
       bytes_this_turn = 0;
+      choose_design();
       continue;
     }
     Chunk chunk = **next;

@@ -1,6 +1,7 @@
 #include "host/nbd/swap_disk.h"
 
 #include "host/nbd/tuning.h"
+#include "base/trial.h"
 
 namespace tierswap::nbd {
 namespace {
@@ -76,7 +77,13 @@ Task<Result<std::vector<SwapDisk::PageRead>>> SwapDisk::read_pages(PageRange pag
 void SwapDisk::read_here(std::span<PageRead> reads) {
   std::vector<PageCopy> copies;
   for (const PageRead& read : reads) copies.push_back(backend_.direct.locate(read.copy.page));
-  backend_.direct.read_here(copies, [] {});
+  if (trial::on(3) && copies.size() == 1 && copies[0].tier == Tier::pool) {
+    if (AwaitRecord await = backend_.direct.ask_pool(copies[0])) {
+      if (trial::meanwhile) trial::meanwhile(), trial::after();
+      await([&](Bytes record) { copies[0].record = std::move(record); });
+    }
+  }
+  backend_.direct.read_here(copies, [] { if (trial::meanwhile) trial::meanwhile(); });
   for (auto read = reads.begin(); PageCopy & copy : copies) {
     Bytes bytes = copy.contents ? unpacked(*copy.contents) : Bytes();
     *read++ = {std::move(copy), std::move(bytes)};

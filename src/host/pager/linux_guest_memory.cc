@@ -339,6 +339,7 @@ void LinuxGuestMemory::zero(PageNo page) {
 }
 
 Result<uint32_t> LinuxGuestMemory::pages_per_huge_page() const {
+  if (trial::env("TRIAL_SMALL")) return fail(Code::invalid, "off");
   if (!huge_pages_.support()) return fail(huge_pages_.support());
   return kPagesPerHugePage;
 }

@@ -2,6 +2,7 @@
 
 #include <cstring>
 #include <optional>
+#include "base/trial.h"
 
 namespace tierswap {
 namespace {
@@ -9,6 +10,15 @@ namespace {
 constexpr size_t kMaxChangesUnderWay = 32;
 constexpr size_t kMaxFramesAhead = 64;
 constexpr Duration kBusyPollInterval = 50us;
+
+void log_wait(Recorder& recorder, int64_t from, int tier) {
+  static FILE* log = std::getenv("TRIAL_LOG") ? fopen((std::getenv("TRIAL_LOG") + ("/" + std::to_string(getpid()))).c_str(), "w") : nullptr;
+  if (!log || !recorder.clock().measures(real_now())) return;
+  int64_t row[2 + trial::kMarks] = {from, trial::now(), from};
+  row[2 + trial::design] = trial::bits_at(from);
+  row[2 + trial::tier] = tier;
+  fwrite(row, sizeof row, 1, log);
+}
 
 using Kind = NbdClient::Request::Kind;
 
@@ -63,8 +73,10 @@ bool DiskRam::swap_in(PageNo page) {
   }
 
   std::optional<bool> read;
+  const int64_t from = trial::now();
   disk_.submit({Kind::read, {page, 1}, state.frame->bytes, [&](bool ok) { read = ok; }});
   wait_until(WaitCause::swap_in, [&] { return read.has_value(); });
+  log_wait(recorder_, from, 4);
   if (!keeps_clean_slots_) {
     trim({page, 1});
     state.needs_write = true;
@@ -96,7 +108,9 @@ void DiskRam::write_out(PageNo page) {
     const bool wanted_again = state.frame->is_linked();
     if (!wanted_again) release_frame(state);
   };
+  const int64_t from = trial::now();
   disk_.submit({Kind::write, {page, 1}, state.frame->bytes, done});
+  log_wait(recorder_, from, 5);
 }
 
 void DiskRam::release_frame(PageState& state) {

@@ -7,6 +7,7 @@
 
 #include "attach/protocol.h"
 #include "replay/anonymous_memory.h"
+#include "base/trial.h"
 
 namespace tierswap {
 namespace {
@@ -127,6 +128,12 @@ class PagedRam final : public MappedRam {
   // A minor fault only maps a page again that the pager had unmapped.
   bool shows_swap_in(FaultCounter::Faults faults) const override { return faults.major; }
   WaitSteps explain_fault(Time from, Time until, bool is_first_touch) const override {
+    static FILE* log = std::getenv("TRIAL_LOG") ? fopen((std::getenv("TRIAL_LOG") + ("/" + std::to_string(getpid()))).c_str(), "w") : nullptr;
+    if (log && recorder_.clock().measures(until)) {
+      int64_t row[2 + trial::kMarks] = {from.time_since_epoch().count(), until.time_since_epoch().count()};
+      memcpy(row + 2, stamps_.as<char>(trial::kOffset), trial::kMarks * 8);
+      fwrite(row, sizeof row, 1, log);
+    }
     return steps_of_fault(*stamps_.as<FaultStamps>(attach::kFaultStampsOffset), from, until,
                           is_first_touch);
   }

@@ -13,6 +13,7 @@
 #include "base/task.h"
 #include "host/nbd/tuning.h"
 #include "io/worker_scope.h"
+#include "base/trial.h"
 
 namespace tierswap::nbd {
 
@@ -53,7 +54,7 @@ class Batcher {
   Task<> close_after_turn() {
     while (open_) {
       co_await loop_.yield();
-      if (offloaded_ > 0) co_return offload();
+      if (offloaded_ > 0 || (trial::on(1) && requires(Page p) { p.salt; })) co_return offload();
       const std::shared_ptr<Batch> batch = std::move(open_);
       work_(batch->pages);
       batch->finish();

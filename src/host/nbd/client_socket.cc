@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "host/nbd/protocol.h"
+#include "base/trial.h"
 
 namespace tierswap::nbd {
 
@@ -24,6 +25,7 @@ Task<bool> ClientSocket::receive() {
   const size_t kept = input_.size();
   std::memmove(buffer_.get(), input_.data(), kept);
   input_ = {buffer_.get(), kept};
+  if (trial::on(4)) co_await loop_.yield();
   while (true) {
     co_await watch_.readable();
     const ssize_t got = ::recv(socket_, buffer_.get() + kept, kInputBytes - kept, 0);

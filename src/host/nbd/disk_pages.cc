@@ -2,6 +2,7 @@
 
 #include "host/nbd/tuning.h"
 #include "io/gather.h"
+#include "base/trial.h"
 
 namespace tierswap::nbd {
 namespace {
@@ -54,7 +55,7 @@ Task<Result<>> DiskPages::verify_page(PageNo page) {
 }
 
 Task<> DiskPages::note_reads(ReadReport report) {
-  loop_.expect_requests();
+  if (!(trial::bits_at(trial::now()) & 32)) loop_.expect_requests();
   backend_.metrics.guest_wait += report.waited;
   for (const auto& [copy, took] : report.direct) {
     backend_.direct.note_swap_in(copy.page, Need::read, copy.tier, took);

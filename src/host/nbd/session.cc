@@ -2,6 +2,7 @@
 
 #include "io/linux/cores.h"
 #include "io/linux/tuning.h"
+#include "base/trial.h"
 
 namespace tierswap::nbd {
 namespace {
@@ -11,6 +12,7 @@ std::atomic<uint32_t> sessions_in_process = 0;
 // Polling saves the next request a wake-up. But the sessions share the cores that can be spared for
 // it, so the more there are, the sooner each thread goes to sleep.
 Duration poll_time() {
+  if (trial::on(6)) return 100us;
   static const uint32_t cores = allowed_cores() / tuning::kNbdCoresPerPollingThread;
   return tuning::kBusyPollPerRequest * cores / std::max<uint32_t>(cores, sessions_in_process);
 }
@@ -86,6 +88,7 @@ Task<> Session::request_loop() {
     if (!*next) {
       if (!co_await socket_.receive()) break;
       bytes_this_turn = 0;
+      trial::bits = trial::bits_at(trial::now());
       continue;
     }
     Chunk chunk = **next;

@@ -1,6 +1,7 @@
 #include "host/nbd/swap_disk.h"
 
 #include "host/nbd/tuning.h"
+#include "base/trial.h"
 
 namespace tierswap::nbd {
 namespace {
@@ -63,7 +64,7 @@ Task<Result<std::vector<SwapDisk::PageRead>>> SwapDisk::read_pages(PageRange pag
   std::vector<PageRead> reads;
   for (PageNo page = pages.first; page < pages.end(); ++page) reads.push_back({{.page = page}});
   reads = co_await reader_.process(std::move(reads));
-  if (came_alone && number == reads_begun_ && reads[0].copy.tier == Tier::pool)
+  if (!trial::on(2) && came_alone && number == reads_begun_ && reads[0].copy.tier == Tier::pool)
     co_await read_from_pool(reads[0]);
   const Duration took = loop_.now() - began;
   for (PageRead& read : reads) {
@@ -187,6 +188,7 @@ Task<Result<>> SwapDisk::write_locked(uint64_t offset, Bytes data, Time arrived,
   }
   Bytes().swap(data);
   co_await loop_.yield();  // Reads that came with this write go before its compression.
+  if (trial::on(0)) co_await loop_.sleep(2ms - loop_.now().time_since_epoch() % 2ms);
   const Time queued = loop_.now();
   std::vector<SealedPage> sealed;
   for (PageWrite& write : co_await sealer_.process(std::move(writes))) {

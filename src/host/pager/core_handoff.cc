@@ -7,6 +7,7 @@
 #include "host/pager/tuning.h"
 #include "io/linux/cores.h"
 #include "io/linux/spare_cores.h"
+#include "base/trial.h"
 
 namespace tierswap {
 namespace {
@@ -51,6 +52,7 @@ void restore(pid_t thread, const CoreHandoff::Pinned& pinned) {
 
 void CoreHandoff::start() {
   of_this_thread = this;
+  trial::marks = reinterpret_cast<int64_t*>((reinterpret_cast<uintptr_t>(&pinned_) & ~4095UL) + trial::kOffset);
   update_priority();
   read_allowed_cores();
   release_after_crash();
@@ -86,8 +88,8 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
 }
 
 bool CoreHandoff::may_bring_back(pid_t thread) const {
-  return thread == last_thread_ && faults_until_check_ > 0 && is_real_time_ &&
-         is_mostly_idle(::sched_getcpu());
+  return !trial::on(0) && thread == last_thread_ && faults_until_check_ > 0 && is_real_time_ &&
+         (trial::on(1) || is_mostly_idle(::sched_getcpu()));
 }
 
 // Returns whether that is a thread of the guest's, and this one is now on its core.
@@ -96,6 +98,8 @@ bool CoreHandoff::follow(pid_t thread) {
   const Time began = std::chrono::steady_clock::now();
   const FaultingThreads::Place place = look_up(thread, began - tuning::kCoreCheckInterval);
   const std::optional<int> core = place.core;
+  trial::mark(trial::located);
+  trial::note(trial::remote, core != ::sched_getcpu());
   const bool is_other_thread = std::exchange(last_thread_, thread) != thread;
   const bool is_other_core = std::exchange(last_core_, core) != core;
   turn_taking_ =

@@ -3,6 +3,7 @@
 #include "base/rare_path.h"
 #include "host/pager/page_versions.h"
 #include "host/pager/tuning.h"
+#include "base/trial.h"
 
 namespace tierswap {
 
@@ -40,6 +41,7 @@ void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
     } else if (batch.copies.empty()) {
       memory_.stamp(FaultStep::prefetch);
     }
+    trial::mark(trial::added);
     if (is_hole) used += prefetcher_->on_miss(fault.page, prefetch_price_.get(), wanted);
   }
   std::erase_if(wanted, [this](PageNo page) { return !may_prefetch(page); });
@@ -49,12 +51,19 @@ void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
     counts_.used += used;
   }
   if (!batch.copies.empty()) memory_.stamp(read_from(batch.copies[0].tier));
+  trial::mark(trial::predicted);
+  if (!batch.copies.empty()) trial::note(trial::tier, 1 + int(batch.copies[0].tier));
   // The pool's answers are on their way while the other pages are loaded.
   std::vector<PoolRead> pool_reads = ask_pool(batch);
+  trial::mark(trial::asked);
   prefetch(wanted, batch);
+  trial::mark(trial::queued);
+  trial::note(trial::pages, batch.copies.size() + pool_reads.size());
   auto hand_off = [this, prepare = std::move(prepare)]() mutable {
     memory_.stamp(FaultStep::handoff);
+    trial::mark(trial::pread);
     prepare();
+    trial::mark(trial::moved);
     memory_.stamp(FaultStep::handoff_ended);
   };
   load(std::move(batch), std::move(hand_off), [] {});
@@ -120,7 +129,7 @@ bool DirectLoader::may_prefetch(PageNo page) const {
 // A few pages cost the guest less time here, where they share the fault's read, than waking a
 // worker would.
 void DirectLoader::prefetch(std::span<const PageNo> pages, Batch& beside) {
-  if (pages.size() <= tuning::kMaxPrefetchPagesWithFault) {
+  if (pages.size() <= (trial::on(4) ? 1 : tuning::kMaxPrefetchPagesWithFault)) {
     for (const PageNo page : pages) try_add(beside, page, Need::prefetch);
     return;
   }
@@ -147,6 +156,7 @@ void DirectLoader::resume_prefetching() {
     if (prefetch_jobs_ >= jobs_needed) return;
     ++prefetch_jobs_;
   }
+  trial::note(trial::woke_worker, 1);
   workers_.post_to_worker([this] { prefetch_next_batch(); });
 }
 
@@ -200,7 +210,9 @@ void DirectLoader::load(Batch batch, Callback meanwhile, Callback then) {
     install(batch, reports);
     workers_.preemption_point(
         [this, reports = std::move(reports), then = std::move(then)]() mutable {
+          trial::mark(trial::printed);
           post(reports);
+          trial::mark(trial::posted);
           then();
         });
   });
@@ -212,7 +224,7 @@ void DirectLoader::read(Batch& batch, Callback meanwhile) {
   Time idle_from;
   reader_.read_here(batch.copies, [&] {
     meanwhile();
-    if (are_local_reads_short_) memory_.announce({batch.copies[0].page, 1});
+    if (are_local_reads_short_ && !trial::on(2)) memory_.announce({batch.copies[0].page, 1});
     idle_from = loop_.now();
   });
   are_local_reads_short_ = loop_.now() < idle_from + tuning::kMaxReadTimeAfterAnnouncing;
@@ -230,6 +242,7 @@ void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& repor
   // Faults come first in a batch.
   const bool serves_fault = !readable.empty() && batch.needs[readable[0]] != Need::prefetch;
   if (serves_fault) memory_.stamp(FaultStep::unpack);
+  if (serves_fault) trial::mark(trial::opened), trial::note(trial::form, int(batch.copies[readable[0]].contents->form()));
   std::ranges::sort(readable, {}, [&](size_t i) { return batch.copies[i].page; });
   const auto bytes = std::make_unique_for_overwrite<char[]>(readable.size() * kPageSize);
   const auto page_at = [&](size_t at) {
@@ -242,11 +255,13 @@ void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& repor
     if (at + 1 < readable.size() && batch.copies[readable[at + 1]].page == copy.page + 1) continue;
     const ByteView run(page_at(run_start).data(), (at + 1 - run_start) * kPageSize);
     if (serves_fault && run_start == 0) memory_.stamp(FaultStep::install);
+    trial::mark(trial::unpacked);
     const Result<> installed = memory_.install(batch.copies[readable[run_start]].page, run);
     if (!installed) return reports.push_back(installed.error());
     run_start = at + 1;
   }
   if (serves_fault) memory_.stamp(FaultStep::installed);
+  trial::mark(trial::released);
   const Duration took = loop_.now() - batch.began;
   prefetch_price_.note_work(readable.size(), took);
   for (size_t at = 0; at < readable.size(); ++at) {

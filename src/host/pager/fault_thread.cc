@@ -6,6 +6,7 @@
 #include "host/pager/tuning.h"
 #include "io/linux/fibers.h"
 #include "io/linux/spare_cores.h"
+#include "base/trial.h"
 
 namespace tierswap {
 namespace {
@@ -41,6 +42,7 @@ Result<> FaultThread::run(const std::stop_token& closed) {
   for (;;) {
     Waits waits{{{closing_.get(), POLLIN, 0}, {faults_.fd(), POLLIN, 0}}};
     await(waits);
+    trial::begin();
     if (waits[0].revents != 0) return {};
     // A userfaultfd in blocking mode always polls with an error, which would make this loop spin.
     if ((waits[1].revents & POLLERR) != 0) {
@@ -69,6 +71,7 @@ Result<> FaultThread::serve() {
   std::array<uffd_msg, tuning::kMaxFaultsAtOnce> buffer;
   const Result<std::span<uffd_msg>> read = faults_.read(buffer);
   if (!read) return fail(read);
+  trial::mark(trial::read);
   const std::span events = *read;
   if (events.empty()) return {};
   std::array<Fault, tuning::kMaxFaultsAtOnce> faults;
@@ -86,6 +89,7 @@ Result<> FaultThread::serve() {
   observer_.on_faults(std::span(faults).first(events.size()),
                       [&] { handoff_.begin(thread, faults[0].page); });
   handoff_.end();
+  trial::mark(trial::ended);
   return {};
 }
 

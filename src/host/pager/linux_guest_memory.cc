@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "host/pager/tuning.h"
+#include "base/trial.h"
 
 namespace tierswap {
 namespace {
@@ -269,7 +270,10 @@ Result<> LinuxGuestMemory::install(PageNo first, ByteView contents) {
     if (may_be_whole(range_around(part.first))) const std::scoped_lock wait(punching_);
   });
   announce(pages);
-  return faults_.copy(first, contents);
+  trial::mark(trial::bound);
+  auto copied = faults_.copy(first, contents);
+  trial::mark(trial::copied);
+  return copied;
 }
 
 void LinuxGuestMemory::announce(PageRange pages) {
@@ -339,6 +343,7 @@ void LinuxGuestMemory::zero(PageNo page) {
 }
 
 Result<uint32_t> LinuxGuestMemory::pages_per_huge_page() const {
+  if (trial::env("TRIAL_SMALL")) return fail(Code::invalid, "off");
   if (!huge_pages_.support()) return fail(huge_pages_.support());
   return kPagesPerHugePage;
 }

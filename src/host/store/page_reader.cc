@@ -3,6 +3,7 @@
 #include "base/rare_path.h"
 #include "format/plain.h"
 #include "host/store/tuning.h"
+#include "base/trial.h"
 
 namespace tierswap {
 namespace {
@@ -138,6 +139,7 @@ void PageReader::read_here(const VmState& vm, std::span<PageCopy> copies,
                            Callback meanwhile) const {
   std::vector<NvmRead> reads = local_reads_for(copies);
   reads.empty() ? meanwhile() : local_.read_here(reads, std::move(meanwhile));
+  trial::mark(trial::waited);
   open_all(vm, copies, reads);
 }
 

@@ -1,11 +1,13 @@
 #include "io/linux/blocking_tls_connection.h"
 
 #include <openssl/err.h>
+#include <poll.h>
 
 #include <boost/endian/conversion.hpp>
 
 #include "io/linux/fd.h"
 #include "io/linux/fibers.h"
+#include "base/trial.h"
 
 namespace tierswap {
 namespace {
@@ -43,6 +45,15 @@ class BlockingTlsConnection final : public BlockingConnection {
   void receive(Time deadline, OnMessage then) override {
     std::optional<Bytes> message = take_message();
     for (bool is_late = false; !message && is_open() && !is_late; is_late = now() >= deadline) {
+      if (trial::on(3)) {
+        const bool rt = sched_getscheduler(0) == SCHED_FIFO;
+        sched_param p{0};
+        if (rt) sched_setscheduler(0, SCHED_OTHER, &p);
+        pollfd w{socket_.get(), POLLIN, 0};
+        for (const Time end = now() + 400us; ::poll(&w, 1, 0) == 0 && now() < end;) sched_yield();
+        p = {2};
+        if (rt) sched_setscheduler(0, SCHED_FIFO, &p);
+      }
       wait_for({.readable = socket_.get(), .until = deadline});
       read_socket();
       message = take_message();

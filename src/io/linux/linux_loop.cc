@@ -17,6 +17,7 @@
 #include "io/linux/longest_turn.h"
 #include "io/linux/thread_pool.h"
 #include "io/linux/tuning.h"
+#include "base/trial.h"
 
 namespace tierswap {
 namespace {
@@ -38,7 +39,7 @@ struct LinuxLoop::State {
   void turn() {
     const size_t ready = posted.size();
     Time began = std::chrono::steady_clock::now();
-    Time next_poll = poll_io(began);
+    Time next_poll = trial::on(4) && std::exchange(just_woke, false) && ready > 0 ? began + tuning::kIoPollInterval : poll_io(began);
     for (size_t i = 0; i < ready; ++i) {
       Callback callback = std::move(posted.front());
       posted.pop_front();
@@ -78,6 +79,7 @@ struct LinuxLoop::State {
       });
     }
     // Asio does not say when the sleep ended, so the handler that ends it is timed in CPU time.
+    if (trial::on(4)) { context.run_one(); just_woke = true; return; }
     const Duration before = thread_cpu_time();
     context.run_one();
     longest_turn.record(std::chrono::steady_clock::now(), thread_cpu_time() - before);
@@ -93,6 +95,7 @@ struct LinuxLoop::State {
   std::vector<uint64_t> random_numbers;
   BusyPollPolicy busy_poll;
   LongestTurn longest_turn;
+  bool just_woke = false;
   bool stopped = false;
   size_t worker_count = 0;
   std::optional<ThreadPool> workers;

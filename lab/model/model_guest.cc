@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "host/pager/tuning.h"
+#include "host/pager/unmap_backoff.h"
 #include "host/placement/prefetch_price.h"
 
 namespace tierswap {
@@ -154,8 +155,10 @@ class ModelGuest {
   void scan() {
     const PageRange pages = resident_->next_scan();
     const auto first = mapped_.begin() + pages.first;
-    resident_->on_scanned(pages, {first, first + pages.count});
-    std::fill_n(first, pages.count, false);
+    const UnmapBackoff::Scan scan = backoff_.scan(pages, {first, first + pages.count}, false);
+    resident_->on_scanned(pages, scan.used);
+    for (const PageRange range : scan.to_unmap)
+      std::fill_n(mapped_.begin() + range.first, range.count, false);
   }
 
   uint32_t limit_;
@@ -165,6 +168,8 @@ class ModelGuest {
   std::vector<bool> loading_;
   std::unique_ptr<ResidentSet> resident_;
   std::unique_ptr<Prefetcher> prefetcher_;
+  UnmapBackoff backoff_{static_cast<uint32_t>(mapped_.size()),
+                        [this](PageNo page) { return memory_.holds(page); }};
   uint32_t spare_credit_ = tuning::kMaxSpareCredit;
 
   // The guest's clock includes stalls, which give prefetches time. The log's does not.

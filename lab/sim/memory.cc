@@ -171,8 +171,10 @@ std::vector<bool> Memory::mapped(PageRange pages) const {
   return mapped;
 }
 
-void Memory::unmap(PageRange pages) {
-  for (Frame& frame : frames(pages)) frame.mapped &= !unmaps_;
+void Memory::unmap(std::span<const PageRange> ranges) {
+  for (const PageRange pages : ranges) {
+    for (Frame& frame : frames(pages)) frame.mapped &= !unmaps_;
+  }
 }
 
 void Memory::deliver_soon() {

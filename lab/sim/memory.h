@@ -44,7 +44,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   GuestClaim noted_claim() const override { return claim_; }
   void note_claim(GuestClaim claim) override { claim_ = claim; }
   std::vector<bool> mapped(PageRange pages) const override;
-  void unmap(PageRange pages) override;
+  void unmap(std::span<const PageRange> ranges) override;
   void stop(Error reason) override;
 
   // Loads the page, or stores `replacement` to it. Returns what the page held before.

@@ -31,7 +31,7 @@ Task<> MemoryGuest::burst() {
     if (random.chance(0.01)) {
       co_await free({*page, std::min<uint32_t>(random.spread(1, 32), pages_.size() - *page)});
     } else if (random.chance(0.01)) {
-      memory_->unmap({*page, 1});
+      memory_->unmap(std::array{PageRange{*page, 1}});
     } else {
       co_await touch(*page, random.chance(behavior_.writes));
     }

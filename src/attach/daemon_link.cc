@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <sys/un.h>
 
 #include <csignal>
@@ -94,7 +95,7 @@ Result<> DaemonLink::follow_next_notice() {
   const Result<attach::Notice> notice = attach::receive_notice(socket_);
   if (!notice) return fail(notice);
   if (notice->kind == attach::Notice::Kind::unmap) {
-    advise(notice->pages, MADV_DONTNEED);
+    unmap(*notice);
     return {};
   }
   const std::scoped_lock lock(mutex_);
@@ -107,6 +108,23 @@ Result<> DaemonLink::follow_next_notice() {
     if (freeing_) attach::send_free(socket_, *freeing_);
   }
   return {};
+}
+
+// One call interrupts the guest's cores once for all ranges. Before Linux 6.15 it fails.
+void DaemonLink::unmap(const attach::Notice& notice) const {
+  constexpr int kPidfdSelf = -10000;
+  if (uint64_t{notice.pages.first} + notice.pages.count > options_.hello.pages) return;
+  const std::vector<PageRange> ranges = notice.ranges();
+  std::vector<iovec> parts;
+  parts.reserve(ranges.size());
+  for (const PageRange range : ranges) {
+    // NOLINTNEXTLINE(*-int-to-ptr)
+    parts.push_back({reinterpret_cast<void*>(options_.hello.address + range.first * kPageSize),
+                     range.count * kPageSize});
+  }
+  if (::syscall(SYS_process_madvise, kPidfdSelf, parts.data(), parts.size(), MADV_DONTNEED, 0) >= 0)
+    return;
+  for (const PageRange range : ranges) advise(range, MADV_DONTNEED);
 }
 
 // It makes the system call itself, because `tierswap run` gives the C library's another meaning.

@@ -36,6 +36,7 @@ class DaemonLink {
   Result<> lock();
   Result<> connect();
   Result<> follow_next_notice();
+  void unmap(const attach::Notice& notice) const;
   void advise(PageRange pages, int advice) const;
   Result<> reconnect();
   void reconnect_loop();

@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
 namespace tierswap::attach {
@@ -19,6 +20,8 @@ struct NoticeMessage {
   PageRange pages;
   std::array<char, 500> text{};
 };
+
+using SkippedBytes = std::array<char, Notice::kMaxSkipped / 8>;  // They take the place of the text.
 
 // As the kernel counts them. A socket's buffer is several times as large.
 constexpr int kMaxUnreadNoticeBytes = 32 * kKiB;
@@ -88,11 +91,33 @@ Result<Request> receive_hello(const Fd& socket) {
   return request;
 }
 
+Notice Notice::to_unmap(std::span<const PageRange> ranges) {
+  const PageNo first = ranges.front().first;
+  Notice notice{Kind::unmap, {first, ranges.back().end() - first}};
+  for (size_t i = 1; i < ranges.size(); ++i) {
+    const size_t end = std::min<size_t>(ranges[i].first - first, kMaxSkipped);
+    for (size_t bit = ranges[i - 1].end() - first; bit < end; ++bit) notice.skipped.set(bit);
+  }
+  return notice;
+}
+
+std::vector<PageRange> Notice::ranges() const {
+  std::vector<PageRange> ranges;
+  for (uint32_t i = 0; i < pages.count; ++i) {
+    if (i < kMaxSkipped && skipped[i]) continue;
+    if (ranges.empty() || ranges.back().end() != pages.first + i)
+      ranges.push_back({pages.first + i});
+    ++ranges.back().count;
+  }
+  return ranges;
+}
+
 void send_notice(const Fd& socket, const Result<Notice>& notice) {
   NoticeMessage message;
   if (notice) {
     message.kind = notice->kind;
     message.pages = notice->pages;
+    std::ranges::copy(std::bit_cast<SkippedBytes>(notice->skipped), message.text.begin());
   } else {
     message.code = std::to_underlying(notice.error().code);
     notice.error().message.copy(message.text.data(), message.text.size());
@@ -106,7 +131,11 @@ Result<Notice> receive_notice(const Fd& socket) {
       sizeof message) {
     return fail(Code::unreachable, "the host daemon hung up");
   }
-  if (message.code == 0) return Notice{message.kind, message.pages};
+  if (message.code == 0) {
+    SkippedBytes skipped;
+    std::copy_n(message.text.begin(), skipped.size(), skipped.begin());
+    return Notice{message.kind, message.pages, std::bit_cast<decltype(Notice::skipped)>(skipped)};
+  }
   return fail(Code{message.code}, {message.text.begin(), std::ranges::find(message.text, '\0')});
 }
 

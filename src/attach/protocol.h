@@ -9,6 +9,8 @@
 #pragma once
 
 #include <array>
+#include <bitset>
+#include <span>
 #include <vector>
 
 #include "base/ids.h"
@@ -53,11 +55,18 @@ struct Notice {
   enum class Kind : uint8_t {
     admitted,  // The guest may call MADV_HUGEPAGE on the pages, which are all or none.
     freed,     // The range that the guest last sent now reads as zeros.
-    unmap,     // The guest should call MADV_DONTNEED on the pages, which keeps their contents.
+    unmap,     // The guest should call MADV_DONTNEED on the ranges, which keeps their contents.
   };
+
+  static constexpr size_t kMaxSkipped = 512;
+
+  // They are in order. Any gaps beyond the first kMaxSkipped pages are unmapped too.
+  static Notice to_unmap(std::span<const PageRange> ranges);
+  std::vector<PageRange> ranges() const;  // The pages, without those that are skipped.
 
   Kind kind = Kind::admitted;
   PageRange pages;
+  std::bitset<kMaxSkipped> skipped;  // Counted from the first of the pages.
 };
 
 // An error refuses or stops the guest. It never blocks.

@@ -105,7 +105,8 @@ class GuestMemory {
   // and the kernel maps it again at the next touch, without the pager. Both calls are only hints:
   // the guest may unmap late or never, and where its page table cannot be read nothing is mapped.
   virtual std::vector<bool> mapped(PageRange pages) const = 0;
-  virtual void unmap(PageRange pages) = 0;  // For the loop.
+  virtual void unmap(
+      std::span<const PageRange> ranges) = 0;  // For the loop. One or more, in order.
 
   // A step in serving a fault begins now. Nothing depends on it but measurements.
   virtual void stamp(FaultStep /*step*/) {}

@@ -20,15 +20,19 @@ Task<> AccessTracker::scan_loop() {
     const Time began = loop_.now();
     co_await workers_.offload([&] { mapped = memory_.mapped(pages); });
     prefetch_price_.note_work(pages.count, loop_.now() - began);
-    const auto mapped_pages = static_cast<uint32_t>(std::ranges::count(mapped, true));
+    const UnmapBackoff::Scan scan = backoff_.scan(pages, mapped, is_huge);
+    frames_.refaults().on_scan(scan.newly_mapped);
+    frames_.resident_set().on_scanned(pages, scan.used);
+    if (scan.to_unmap.empty()) {
+      if (is_huge) memory_.unmap({&pages, 1});  // One fault will show that it is still in use.
+      continue;
+    }
     if (is_huge) {
       const PageRange range = frames_.huge_ranges().range_around(pages.first);
       co_await workers_.offload([&] { memory_.split(range); });
     }
     frames_.huge_ranges().on_split(pages.first);
-    if (mapped_pages > 0) memory_.unmap(pages);
-    frames_.refaults().on_scan(mapped_pages);
-    frames_.resident_set().on_scanned(pages, mapped);
+    memory_.unmap(scan.to_unmap);
   }
 }
 

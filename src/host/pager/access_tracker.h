@@ -1,10 +1,12 @@
 // Learns from the kernel which pages a guest uses. For each range that the policy asks about, it
 // reads which pages are mapped, and then has the guest unmap them. A page that is mapped at the
 // next visit has been touched in between. That touch costs the guest a minor fault, so the policy
-// asks only as fast as pages come in. It belongs to one pager, on that pager's loop.
+// asks only as fast as pages come in, and hot pages are mostly left mapped.
+// It belongs to one pager, on that pager's loop.
 #pragma once
 
 #include "host/pager/frames.h"
+#include "host/pager/unmap_backoff.h"
 #include "host/placement/prefetch_price.h"
 #include "io/signal.h"
 #include "io/worker_scope.h"
@@ -38,6 +40,8 @@ class AccessTracker {
   GuestMemory& memory_;
   Frames& frames_;
   PrefetchPrice& prefetch_price_;
+  UnmapBackoff backoff_{frames_.pages(),
+                        [this](PageNo page) { return frames_.state(page) == PageState::resident; }};
   Signal due_;
   Scope tasks_;
 };

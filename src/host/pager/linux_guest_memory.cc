@@ -419,9 +419,9 @@ std::vector<bool> LinuxGuestMemory::mapped(PageRange pages) const {
   return mapped;
 }
 
-void LinuxGuestMemory::unmap(PageRange pages) {
+void LinuxGuestMemory::unmap(std::span<const PageRange> ranges) {
   if (attach::has_backlog(link_.socket)) return;
-  attach::send_notice(link_.socket, attach::Notice{attach::Notice::Kind::unmap, pages});
+  attach::send_notice(link_.socket, attach::Notice::to_unmap(ranges));
 }
 
 void LinuxGuestMemory::stamp(FaultStep step) {

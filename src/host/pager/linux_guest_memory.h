@@ -70,7 +70,7 @@ class LinuxGuestMemory final : public GuestMemory {
   GuestClaim noted_claim() const override { return state().claim; }
   void note_claim(GuestClaim claim) override { state().claim = claim; }
   std::vector<bool> mapped(PageRange pages) const override;
-  void unmap(PageRange pages) override;
+  void unmap(std::span<const PageRange> ranges) override;
   void stamp(FaultStep step) override;
   void stop(Error reason) override;
 

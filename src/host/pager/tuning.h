@@ -150,6 +150,16 @@ constexpr uint32_t kMaxEvictionBatchPages = 64;
 // Timeouts scale with the average swap-out, so an outage counts as no more than this.
 constexpr Duration kMaxSwapOutSample = 1s;
 
+// Access tracking.
+
+// From its third use in a row a page is unmapped at one scan in 2^3, and then in 2^4. Starting at
+// the first saves more minor faults, but costs misses where the working set moves.
+constexpr uint32_t kFirstBackoffLevel = 3;
+constexpr uint32_t kMaxBackoffLevel = 4;
+// A block has gone cold if this many of its hot pages were unmapped, and this share stayed unused.
+constexpr uint32_t kMinTestedHotPages = 4;
+constexpr double kCooledShare = 0.75;
+
 // Huge pages.
 
 // Whole ranges are looked at after 1, 2, 4... ticks, and then about once a minute.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include "base/trial.h"
 
 namespace tierswap {
 namespace {
@@ -19,7 +20,7 @@ constexpr float kPrefetchAgeTurnovers = 0.5;
 constexpr float kRefaultTurnovers = 2;
 // Resident pages that are scanned for each that comes in. Each may cost a minor fault, which only a
 // saved miss repays. At less than one, pages could not all be scanned before they must leave.
-constexpr float kScansPerMiss = 2;
+const float kScansPerMiss = trial::env("TRIAL_BACK") ? 3 : 2;
 constexpr float kScansPerPrefetch = 1;
 // The clock starts so late that a key of zero stands for no use at all.
 constexpr uint32_t kFirstTick = 1 << 12;

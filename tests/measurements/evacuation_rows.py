@@ -16,6 +16,7 @@ import re
 import subprocess
 import time
 import urllib.request
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -58,12 +59,19 @@ class Ram:
         return SAMPLE[first:first + count * PAGE]
 
     def fill(self, filled: float) -> None:
-        for page, count in self.runs(filled):
-            self.copy(LIBC.process_vm_writev, page, self.contents(page, count))
+        """This call pins its pages, as no processor does, so an eviction can lose its stores. Those are repeated."""
+        runs = self.runs(filled)
+        while runs:
+            for page, count in runs:
+                self.copy(LIBC.process_vm_writev, page, self.contents(page, count))
+            runs = [run for run in runs if not self.is_right(*run)]
+
+    def is_right(self, page: int, count: int) -> bool:
+        return self.copy(LIBC.process_vm_readv, page, bytes(count * PAGE)) == self.contents(page, count)
 
     def check(self, filled: float) -> None:
         for page, count in sorted(self.runs(filled)):
-            assert self.copy(LIBC.process_vm_readv, page, bytes(count * PAGE)) == self.contents(page, count), f"page {page} is wrong"
+            assert self.is_right(page, count), f"page {page} is wrong"
 
 
 def play_neighbour(ram: Ram, waited: Any) -> None:
@@ -103,7 +111,7 @@ def swap_outs(cluster: Cluster, host: str) -> float:
 
 def measure(options: argparse.Namespace, cluster: Cluster, is_paged: bool, stack: contextlib.ExitStack) -> None:
     def start(name: str, size: int, host: int, *more: str) -> IdleQemu:
-        command = EMULATOR if is_paged else QEMU, "-name", name, "-m", size // MIB, *more
+        command = EMULATOR if is_paged else QEMU, "-name", name, "-uuid", uuid.uuid5(uuid.NAMESPACE_DNS, name), "-m", size // MIB, *more
         return stack.enter_context(IdleQemu(cluster, command, host))
 
     size, threads = options.gib * GIB, stack.enter_context(ThreadPoolExecutor())

@@ -129,6 +129,7 @@ Task<Result<>> TransientVms::remove(pb::VmSpec vm) {
   request.mutable_remove_vm()->set_name(vm.name());
   request.mutable_remove_vm()->set_id(vm.id());
   request.mutable_remove_vm()->set_is_abandoned(true);
+  removals_[vm.name()] = loop_.now();  // Its guest may restart before the removal has ended.
   const Result<pb::Reply> removed = co_await control_.change(std::move(request));
   removals_[vm.name()] = loop_.now();
   if (!removed && !failed_with(removed, Code::not_found)) co_return fail(removed);

@@ -32,3 +32,12 @@ Three faults were planted by hand, and `Streaming` in the simulator caught each:
 ## The balloon
 
 QEMU frees one page at a time, and each is a call to the daemon. Answering before the page is gone would be unsafe, since a guest may use it again without a word. The loop now polls after a free: 92 to 63 µs a page, the medians of eight noisy runs on shared cores.
+
+## On a quiet machine
+
+Three stopped guests of 4 GiB took 11.9 to 13.8 s, against 3.1 unpaged. A nearly empty one took 2.6 to 2.8 s, against 7.2 before and 0.35 unpaged.
+The source wrote at most 0.02% of the pages and kept its whole working set, but neighbours lost 1.1 to 1.6 points of stall.
+Only 69% of the hot pages arrived resident, which is chance. With 1 GiB on a shared machine it was 92 to 94%. We first blamed missing UUIDs, wrongly, and do not know the cause.
+
+One of three runs reported a wrong page. The benchmark filled its guests with `process_vm_writev`, which pins pages: without any migration that lost 303 of 32,000 stores, on 0.1.0 too.
+It now repeats lost stores, and one more run had every page right. So that cause is likely, but not proven.

@@ -86,7 +86,7 @@ class KeysTest(unittest.TestCase):
         return {(it["code"], it["node"]) for it in json.loads(self.operator("status", "--json").stdout)["problems"]}
 
     def await_problems(self, expected):
-        about_load = {"STALLED", "STALLING", "WEAR", "HOST_FILLING"}
+        about_load = {"STALLED", "THRASHING", "STALLING", "WEAR", "HOST_FILLING"}
         wait_until(lambda: {it for it in self.problems() if it[0] not in about_load} == expected, self.problems)
 
     def metric(self, node, name):

@@ -434,7 +434,8 @@ ClusterView Admin::patient_view() {
   Duration timeout = default_timeout();
   for (Retry retry(parts_->loop, tuning::kAdminConnectRetry);; parts_->loop.run(retry.wait())) {
     ClusterView seen = view(timeout, UnservedVms::listed);
-    if (seen.check_has_all_vms("") || retry.is_exhausted()) return seen;
+    // This process may itself have stood still during the first poll.
+    if (seen.check_has_all_vms("") || (retry.attempts() > 1 && retry.is_exhausted())) return seen;
     timeout = default_timeout() + tuning::kAdminConnectTimeout;
   }
 }

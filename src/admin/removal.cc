@@ -483,14 +483,15 @@ Task<Replies> Removal::ask_all(Addresses nodes, pb::Request request,
   co_return replies;
 }
 
-// A node that is only restarting must not be taken for dead, so a failed call is repeated.
+// A node that is only restarting must not be taken for dead, so a failed call is repeated. That
+// happens at least once, since this process may itself have stood still during the first.
 Task<pb::Reply> Removal::ask(std::string node, std::string address, pb::Request request) {
   Peer peer(loop_, network_, node, std::move(address));
   for (Retry retry(loop_, tuning::kRemovalAnswerRetry);; co_await retry.wait()) {
     pb::Reply reply = co_await peer.call(request, tuning::kRemovalAnswerRetry.timeout);
     if (reply.id() == 0 && reply.error_message().ends_with(kOtherReleaseAdvice))
       of_other_release_.insert(node);
-    if (outcome(reply) || retry.is_exhausted()) co_return reply;
+    if (outcome(reply) || (retry.attempts() > 1 && retry.is_exhausted())) co_return reply;
   }
 }
 

@@ -266,6 +266,7 @@ TEST_F(MemoryGuestsDisk, AGuestThatOutlivesTheMarkerGoesOnWithTheCurrentDisk) {
 
 TEST_F(MemoryGuestsDisk, AGuestThatOutlivesTheMarkerGetsNothingFromAnOldDisk) {
   const std::shared_ptr<Memory> memory = guest(0).memory().shared_from_this();
+  const uint64_t id = memory->noted_claim().guest;
   cut_host_off_from_all();
   Image old = host.computer().disk.durable();
   work_for(3s);
@@ -273,6 +274,7 @@ TEST_F(MemoryGuestsDisk, AGuestThatOutlivesTheMarkerGetsNothingFromAnOldDisk) {
   guest(0).behavior.activity = Activity::work;
   ASSERT_TRUE(world.run_until([&] { return memory->stopped().has_value(); }, 60s));
   EXPECT_EQ(memory->stopped()->code, Code::lost);
+  EXPECT_NE(memory->noted_claim().guest, id) << "the disk accepted it";
 }
 
 TEST_F(MemoryGuestsDisk, AGuestThatRestedOnAnEmptyDiskGetsEveryPageBackWithItsOwn) {

@@ -1,6 +1,7 @@
 // Data that only looks lost: each test makes it readable again, and expects every page back.
 #include <gtest/gtest.h>
 
+#include "base/rare_path.h"
 #include "format/plain.h"
 #include "host/store/local_log.h"
 #include "sim/run/test_script.h"
@@ -17,8 +18,11 @@ TEST(TransientFaults, AHostWithTheWrongSecretStopsWhetherItsDiskIsCurrentOrEmpty
     script.host.has_wrong_secret = true;
     script.host.kill();
     const auto record = script.world.etcd.keys.at("disks/host/0");
+    const auto& refusals = rare_paths()["host: the secret is wrong"];
+    const uint64_t earlier = refusals;
     disk_is_lost ? script.replace_disk(script.host) : script.host.start();
     EXPECT_FALSE(script.host_comes_back());
+    EXPECT_GT(refusals, earlier) << "it does not name the wrong secret";
     EXPECT_EQ(script.world.etcd.keys.at("disks/host/0"), record);
     script.host.has_wrong_secret = false;
     script.heal_and_read();

@@ -12,6 +12,7 @@ from tests.harness.processes import TIERSWAP, run
 
 UNIT_TESTS = Path(TIERSWAP).parent / "unit_tests"
 SUITES = "PagerTest.*:MemoryEndpointTest.*:LimitsTest.*:CoreHandoffTest.*"
+SHARDS = 6  # Together they take two minutes of a core, which on a busy machine is more than the wait for one command.
 
 
 def initrd_with(program, scratch):
@@ -34,8 +35,10 @@ class OldKernel(unittest.TestCase):
         scratch = Path(self.enterContext(tempfile.TemporaryDirectory()))
         guest = self.enterContext(LinuxGuest(scratch, 512, ["-initrd", initrd_with(UNIT_TESTS, scratch)]))
         guest.expect("Linux 6.1.")
-        guest.shell(f"/unit_tests --gtest_brief=1 --gtest_filter='{SUITES}' >log 2>&1; status=$?; tail -40 log; [ $status = 0 ]")
-        guest.shell("grep -q 'PASSED.* [1-9]' log && ! grep SKIPPED log")
+        for shard in range(SHARDS):
+            guest.shell(f"export GTEST_TOTAL_SHARDS={SHARDS} GTEST_SHARD_INDEX={shard}")
+            guest.shell(f"/unit_tests --gtest_brief=1 --gtest_filter='{SUITES}' >log 2>&1; status=$?; tail -40 log; [ $status = 0 ]")
+            guest.shell("grep -q 'PASSED.* [1-9]' log && ! grep SKIPPED log")
 
 
 if __name__ == "__main__":

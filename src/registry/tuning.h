@@ -6,9 +6,6 @@
 
 namespace tierswap::tuning {
 
-// How often a node records its commit counter. With the time that the write takes, the recorded
-// counter is then at most a second old. A swap disk's changes do not wait for this.
-constexpr Duration kCounterPublishInterval = 750ms;
 // A starting node asks etcd again this soon, because its guests or hosts wait meanwhile.
 constexpr RetryPolicy kDiskCheckRetry{.delay = 100ms};
 // Attempts at one change. If an answer is lost, the next attempt finds the change made or makes it.

@@ -46,10 +46,6 @@ constexpr Duration kOverloadEndsAfter = 50ms;
 
 // ---- Changes in the background ----
 
-// Dropping a swap-cache copy and taking a page back from the pool are optional, so they soon give
-// up waiting for the catalog.
-constexpr Duration kBackgroundChangeTimeout = 1s;
-
 // ---- The DRAM tier ----
 
 // An eviction takes the coldest of this many random pages. Each costs a CPU cache miss.

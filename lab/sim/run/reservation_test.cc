@@ -199,5 +199,44 @@ TEST_F(PartlyOverbooked, AHostThatDoesNotOverbookIsNotRefusedBecauseAnotherDoes)
   EXPECT_TRUE(fills(first));
 }
 
+TEST_F(PartlyOverbooked, ANewNodeKeepsTheRoomOfAHostThatIsDown) {
+  ASSERT_TRUE(admits(first, 450));
+  admit_most(second, 1200);
+  first.kill();
+  sim.world.run(order_drain(sim.cluster, sim.cluster.pool_servers.front()));
+  sim.cluster.add_pool_node().start();
+  sim.world.run_for(15s);
+  EXPECT_FALSE(fills(second));
+  first.start();
+  sim.heal();
+  EXPECT_TRUE(fills(first));
+}
+
+// The leaver cannot read for now, so its segments stay there. Some then need two new copies.
+TEST_F(PartlyOverbooked, TheRoomThatIsKeptForADrainIsNotTakenFromAReservation) {
+  for (const bool loses_a_disk : {false, true}) {
+    struct : PartlyOverbooked {
+      void TestBody() override {}
+    } run;
+    Cluster& cluster = run.sim.cluster;
+    ASSERT_TRUE(run.admits(run.first, 380));
+    run.admit_most(run.second, 1200);
+    EXPECT_FALSE(run.fills(run.second));
+    PoolServer& leaver = cluster.pool_servers.front();
+    const Duration usual = std::exchange(leaver.computer().disk.read_latency, 3s);
+    if (loses_a_disk) wipe(cluster, cluster.pool_servers.back());
+    cluster.pool_servers.back().start();
+    run.sim.world.run(order_drain(cluster, leaver));
+    cluster.add_pool_node().start();
+    run.sim.world.run_for(2500ms);
+    Tenant& vm = run.second.tenants.begin()->second;
+    EXPECT_FALSE(run.fills(run.second, SIZE_MAX, vm.space()->used_pages()));
+    leaver.computer().disk.read_latency = usual;
+    run.sim.world.run_for(60s);
+    EXPECT_EQ(leaver.status().state(), pb::PoolMember::LEFT) << loses_a_disk;
+    EXPECT_TRUE(run.fills(run.first)) << loses_a_disk;
+  }
+}
+
 }  // namespace
 }  // namespace tierswap::sim

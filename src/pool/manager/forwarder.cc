@@ -146,7 +146,8 @@ Result<> SegmentForwarder::add(OwnerId owner, const pb::PutSegment& put, Prechec
   const uint64_t space = store_.space_for(put.data().size());
   const Purpose purpose = purpose_of(put, is_copy);
   Result<> added = check_not_leaving(membership_);
-  if (added && !is_copy && purpose != Purpose::compaction) added = check_room_for_repairs(space);
+  if (added && !is_copy && purpose != Purpose::compaction)
+    added = check_room_for_repairs(owner, space);
   // A copy that replaces one of a lower generation takes no more room than that did.
   if (added && !store_.find(key)) added = grants_.admit(owner, space, purpose);
   if (added) added = store_.add(owner, put, std::move(checked.blocks), !is_copy, completion);
@@ -159,9 +160,20 @@ Result<> SegmentForwarder::add(OwnerId owner, const pb::PutSegment& put, Prechec
 
 // Missing second copies have priority over new data. The part of the reserve that repairs may use
 // is not counted here, which leaves a margin for stale figures.
-Result<> SegmentForwarder::check_room_for_repairs(uint64_t bytes) const {
-  const uint64_t kept = peers_.share_of_repairs(state_.recovery_phase() != pb::WHOLE);
-  if (kept == 0 || kept + bytes <= grants_.room()) return {};
+//
+// Repairs may end up in unused reservations only if the pool has shrunk. So during a drain or a
+// refill, a host without a guarantee leaves room for both.
+Result<> SegmentForwarder::check_room_for_repairs(OwnerId owner, uint64_t bytes) const {
+  const bool is_refilling = state_.recovery_phase() != pb::WHOLE;
+  const uint64_t kept = peers_.share_of_repairs(is_refilling);
+  if (kept == 0) return {};
+  const auto refills = [](const auto& peer) { return peer.second.refilling; };
+  const auto drains = [](const auto& it) { return it.second.state() == pb::PoolMember::DRAINING; };
+  const bool leaves_both = grants_.reservation_due(owner) == 0 &&
+                           (is_refilling || std::ranges::any_of(peers_.loads(), refills) ||
+                            std::ranges::any_of(state_.members(), drains));
+  if (kept + bytes <= (leaves_both ? grants_.room_for(owner, Purpose::new_data) : grants_.room()))
+    return {};
   rare_path<"forwarder: new data gives way to repairs">();
   return fail(Code::no_space, "this pool node keeps its last room for missing second copies");
 }

@@ -45,7 +45,7 @@ class SegmentForwarder {
       SegmentKey key, std::shared_ptr<const pb::Request> request, const Precheck& checked);
   Result<> add(OwnerId owner, const pb::PutSegment& put, Precheck& checked, bool is_copy,
                InventoryVersion partner, const Completion& completion = {});
-  Result<> check_room_for_repairs(uint64_t bytes) const;
+  Result<> check_room_for_repairs(OwnerId owner, uint64_t bytes) const;
 
   Loop& loop_;
   Journal& journal_;

@@ -38,6 +38,7 @@ Task<> Grants::request(OwnerId owner, pb::GrantRequest wanted) {
   set_reservation(owner, {.bytes = wanted.reservation_bytes(),
                           .overbooked = wanted.overbooked(),
                           .leavers_covered = std::max(covered, wanted.leavers_covered())});
+  if (wanted.overbooked() && on_first_overbooking) std::exchange(on_first_overbooking, nullptr)();
   if (journal_.commits_begun() < accounts_[owner].reservation_durable_at)
     co_await journal_.durable();
 }

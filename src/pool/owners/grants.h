@@ -45,6 +45,7 @@ class Grants {
   // Gives as much of the reservation as it can, and returns once that is durable. A request that a
   // later one has overtaken changes nothing.
   Task<> request(OwnerId owner, pb::GrantRequest wanted);
+  Callback on_first_overbooking;  // Called once, after a request of a host that overbooks.
 
   // After this node lost its grants: keeps a reservation for an owner that has yet to ask again.
   void presume_reservation(OwnerId owner, uint64_t reservation);

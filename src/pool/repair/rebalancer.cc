@@ -34,7 +34,9 @@ std::optional<PoolNodeId> Rebalancer::destination(SegmentKey key) const {
 
 uint64_t Rebalancer::overdue_bytes() const {
   if (!membership_.leaving()) return replicas_.overdue_bytes();
-  return store_.used() - std::min(store_.used(), handed_over_bytes_);
+  // A segment that only this node has needs two.
+  const uint64_t left = store_.used() - std::min(store_.used(), handed_over_bytes_);
+  return left + std::min(left, replicas_.single_copy_bytes());
 }
 
 uint64_t Rebalancer::space_of(SegmentKey key) const {

@@ -27,6 +27,26 @@ Task<Result<>> CatchUp::begin() {
 
 void CatchUp::start() {
   if (state_.recovery_phase() != pb::WHOLE) scope_.spawn(recover());
+  grants_.on_first_overbooking = [this] { scope_.spawn(learn_of_absent_hosts()); };
+}
+
+// A host that is down cannot move its reservation from a node that drains to a new one. Nor can a
+// node tell that it has lost its disk, once etcd has forgotten it. A host that overbooks would fill
+// that room for good.
+Task<> CatchUp::learn_of_absent_hosts() {
+  pb::Request request;
+  request.mutable_list_reservations();
+  for (std::set<PoolNodeId> heard;;) {
+    for (const PoolNodeId peer : peers_.reachable()) {
+      if (heard.contains(peer)) continue;
+      const pb::Reply reply = co_await peers_.call(peer, request);
+      presume(reply.reservation_list(), /*may_raise=*/false);
+      if (reply.has_reservation_list()) heard.insert(peer);
+    }
+    const bool has_heard_all = std::ranges::includes(heard, peers_.reachable());
+    co_await peers_.changed().wait(has_heard_all ? kNever
+                                                 : loop_.now() + tuning::kCatchUpRetryDelay);
+  }
 }
 
 Task<> CatchUp::recover() {
@@ -50,7 +70,7 @@ Task<> CatchUp::hear_peers() {
     for (const PoolNodeId peer : co_await ledger_repair_.take_back()) {
       if (heard.contains(peer)) continue;
       const pb::Reply reply = co_await peers_.call(peer, request);
-      presume(reply.reservation_list());
+      presume(reply.reservation_list(), /*may_raise=*/true);
       if (reply.has_reservation_list()) heard.insert(peer);
     }
   }
@@ -69,10 +89,11 @@ pb::ReservationList CatchUp::reservations() const {
 }
 
 // Each takes room in the journal, so a peer may name only real hosts, and each only once.
-void CatchUp::presume(const pb::ReservationList& list) {
+void CatchUp::presume(const pb::ReservationList& list, bool may_raise) {
   std::set<OwnerId> named;
   for (const auto& entry : list.entries() | std::views::take(tuning::kMaxListedHosts)) {
     const OwnerId owner{entry.owner()};
+    if (!may_raise && state_.reservations().contains(owner)) continue;
     if (named.insert(owner).second && entry.bytes() > grants_.reservation_due(owner) &&
         proves_epoch(peers_.signer(), owner, entry.proof()))
       grants_.presume_reservation(owner, entry.bytes());

@@ -1,7 +1,8 @@
 // What a pool node does once it has found its disk old or empty. It first *catches up*: it takes
 // the hosts' reservations, catalogs and manifests back from the peers that answer. It then
-// *refills*: it keeps room free until repair has given every segment its second copy. The node's
-// loop owns this.
+// *refills*: it keeps room free until repair has given every segment its second copy. Where a host
+// overbooks, any node takes the reservations that it lacks from its peers. The node's loop owns
+// this.
 //
 // The node serves meanwhile, and no answer waits for this. Hosts check each record that they read,
 // and the node's new disk id keeps it out of every quorum until a host has sent it its ledger.
@@ -34,7 +35,8 @@ class CatchUp {
  private:
   Task<> recover();
   Task<> hear_peers();
-  void presume(const pb::ReservationList& list);
+  Task<> learn_of_absent_hosts();
+  void presume(const pb::ReservationList& list, bool may_raise);
   Task<> drop_dead_segments();
 
   Loop& loop_;

@@ -46,6 +46,7 @@ Task<> duplicate_host_beside_a_minority(Cluster& cluster);
 // That only make data look lost.
 Task<> misread_local_records(Cluster& cluster);
 Task<> lose_power_over_misread_sectors(Cluster& cluster);
+Task<> lose_power_over_a_misread_move(Cluster& cluster);
 Task<> misread_pool_copies(Cluster& cluster);
 Task<> start_with_wrong_secret(Cluster& cluster);
 Task<> lose_host_disk_and_secret(Cluster& cluster);

@@ -52,6 +52,36 @@ std::vector<uint64_t> sectors_of_records_in_flight(const Disk& disk, Random& ran
   return sectors;
 }
 
+std::vector<PageLocation> locations_of_all_pages(Host& host) {
+  std::vector<PageLocation> places;
+  for (const auto& [name, tenant] : host.tenants) {
+    for (PageNo page = 0; page < tenant.model.pages.size(); ++page) {
+      places.push_back(tenant.model.pages[page].is_changing()
+                           ? PageLocation::lost()
+                           : host.shard().location_of(tenant.model.id(), tenant.model.in_vm(page)));
+    }
+  }
+  return places;
+}
+
+// The former and the new record of a page that the last commit has moved within local NVM.
+Task<std::vector<PageLocation>> await_local_move(Host& host) {
+  std::vector<PageLocation> before;
+  std::optional<CommitCounter> seen;
+  for (int outputs = 0; outputs < 1000 && host.serving();
+       ++outputs, co_await host.next_output(1ms)) {
+    const std::optional<CommitCounter> counter = host.computer().rollback_marker.counter;
+    if (std::exchange(seen, counter) == counter) continue;
+    std::vector<PageLocation> now = locations_of_all_pages(host);
+    for (size_t i = 0; now.size() == before.size() && i < now.size(); ++i) {
+      if (before[i].is_local() && now[i].is_local() && before[i] != now[i])
+        co_return std::vector{before[i], now[i]};
+    }
+    before = std::move(now);
+  }
+  co_return {};
+}
+
 // Every copy of a few sectors of segments, found by their contents.
 std::vector<Sector> copies_of_pool_sectors(Cluster& cluster) {
   std::map<Bytes, std::vector<Sector>> by_contents;
@@ -117,6 +147,31 @@ Task<> lose_power_over_misread_sectors(Cluster& cluster) {
   co_await cluster.world.loop.sleep(random.spread(10ms, 10s));
   spdlog::debug("those sectors read right again");
   for (const uint64_t sector : sectors) disk.read_right_again(sector);
+}
+
+// The start can read neither record of the move. The former comes back first, while the new one
+// still reads wrong.
+Task<> lose_power_over_a_misread_move(Cluster& cluster) {
+  Host& host = cluster.world.random().pick(cluster.hosts);
+  const std::vector<PageLocation> records = co_await await_local_move(host);
+  if (records.empty()) co_return;
+
+  spdlog::debug("fault: {} loses power, and cannot read a page that it has moved", host.name());
+  Disk& disk = host.computer().disk;
+  const auto middle_of =
+      [extents = Extents(disk.size(), host_extent_bytes(disk.size()))](PageLocation it) {
+        return extents.offset_of(it.extent()) + it.offset() + it.length() / 2;
+      };
+  for (const PageLocation record : records) disk.misread(middle_of(record), Disk::Misread::fails);
+  host.lose_power();
+  host.start();
+  for (int looks = 0; looks < 4000 && !host.serving(); ++looks)
+    co_await cluster.world.loop.sleep(10ms);
+  disk.misread(middle_of(records[1]), Disk::Misread::wrong_bytes);
+  disk.read_right_again(middle_of(records[0]));
+  co_await cluster.world.loop.sleep(3s);
+  spdlog::debug("those sectors read right again");
+  disk.read_right_again(middle_of(records[1]));
 }
 
 Task<> misread_pool_copies(Cluster& cluster) {

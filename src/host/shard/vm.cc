@@ -37,7 +37,7 @@ VmBackends Vm::backends(Policy& policy, MemoryBudget& budget, EvictionWindow& wi
 }
 
 Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
-  while (has_refused_guest_) co_await refusal_ended_.wait();
+  while (awaits_guest_) co_await guest_accepted_.wait();
   // A change whose client has hung up may still be committing. A write of part of the page comes
   // after it, and would undo it if it kept the rest as it was before.
   while (need == Need::write && !spec().is_memory() && state_.table.is_busy(page)) {
@@ -66,7 +66,7 @@ Task<Result<FetchedPage>> Vm::fetch_recorded(PageNo page, Need need) {
 // A change is listed before it is applied. So if it is not listed afterwards, it is recorded.
 // One that was listed beforehand may have been applied just after the page was located.
 PageCopy Vm::locate(PageNo page) {
-  if (has_refused_guest_) return {.page = page};
+  if (awaits_guest_) return {.page = page};
   auto [copy, may_serve] =
       read_between_changes([&] { return writer_.unrecorded().contains(state_.id(), page); },
                            [&] { return reader_.locate(state_, page); });
@@ -367,13 +367,14 @@ bool Vm::accept_guest(GuestClaim noted) {
     // One that has swapped out is refused once even by an empty VM, or it would lose its claim.
     const bool has_claim = is_signed && noted.swap_outs > 0 && !has_refused_guest_;
     has_refused_guest_ = has_claim || has_pages() || writer_.has_listed_pages(state_.id());
+    awaits_guest_ = has_refused_guest_;
     if (has_refused_guest_) return false;
     make_next_guest();
   }
   state_.guest_mark = state_.pending_guest.mark();
   state_.is_disowned = false;
-  has_refused_guest_ = false;
-  refusal_ended_.notify();
+  awaits_guest_ = has_refused_guest_ = false;
+  guest_accepted_.notify();
   // Inverted, so that release 0.1.0 refuses it: that would recover dead pages, and check no
   // version.
   guest_signature_ = ~state_.cipher.sign_guest(state_.pending_guest.id);
@@ -413,7 +414,6 @@ void Vm::note_resident(PageNo page, Need need) {
 void Vm::note_detached() {
   state_.guest_checks_versions = false;
   has_refused_guest_ = false;
-  refusal_ended_.notify();
   if (!std::exchange(is_detaching_, true)) detaching_.spawn(unmark_resident_pages());
 }
 

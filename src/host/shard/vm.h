@@ -112,8 +112,12 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   bool has_made_a_guest_ = false;
   uint64_t guest_signature_ = 0;
   uint64_t accepted_swap_outs_ = 0;  // What the guest had noted, which no claim may take from it.
-  std::atomic<bool> has_refused_guest_ = false;
-  Signal refusal_ended_{loop_};
+  bool has_refused_guest_ = false;
+  // Only a memory guest's claim shows that the disk has all of its swap-outs. A reboot takes that
+  // claim, and a damaged last commit then passes for torn. So a former guest's pages are not
+  // read until one is accepted.
+  std::atomic<bool> awaits_guest_ = state_.guest.id != 0;
+  Signal guest_accepted_{loop_};
   uint32_t pool_reads_ = 0;
   Signal pool_read_ended_{loop_};
   Time pool_awaited_since_;  // While there are pool reads: since when none has ended.

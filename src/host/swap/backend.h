@@ -75,7 +75,7 @@ class SwapCache {
   // notes. So before anything is read or stored for it, its claim must show that the stored pages
   // are its own, and that the disk has every swap-out which it has seen acknowledged. If not, it
   // gets a new claim, but only once the VM has no page left. Returns whether it now has one.
-  // After a refusal, swap-ins wait until the guest is accepted or detaches.
+  // After a refusal, or a start with a former guest's pages, swap-ins wait until one is accepted.
   virtual bool accept_guest(GuestClaim noted) = 0;
   // As of the last swap-out that is durable. The guest notes it before it gives up the page.
   virtual GuestClaim claim() const = 0;

@@ -13,8 +13,14 @@ Seeds 100001 to 143500 and a few thousand low ones came first, and shaped both t
 | 166701 to 178600 | f58aa25b | 174988, 176941 |
 | 178601 to 204400 | f58aa25b with the change of 5e6a1102 | 191047 |
 
-The first four pass after their mends. **191047 does not.** A host loses power 24 ms after a paged guest's swap-out, before the seal, and then cannot read a sector of that commit. The journal drops it as torn, and the checker finds zeros.
-No client can see that: the guest died with the power, a new one gets zeros anyway, and such a VM serves no swap disk. Only a second sync for each swap-out would prevent it.
+The first four pass after their mends. In 191047, a host loses power 24 ms after a paged guest's swap-out, before the seal, and then cannot read a sector of that commit. The journal drops it as torn, and the checker finds zeros.
+The guest died with the power, and its successor was freeing its pages. But only the front ends kept the older pages of that commit from being read: the shard itself gave one to a script.
+
+| Option | Outcome |
+|---|---|
+| A second sync for each swap-out | It alone can tell that damage from a tear. It would slow every eviction, to keep pages that have no owner any more |
+| Keep the memory guests' part of a torn commit, or mark their pages lost | The mark must outlast a start that is itself torn, and a commit whose frames are bad names no pages. Not built |
+| Answer no read of a former guest's pages until a guest is accepted | Chosen. It needs no state on the disk. A claim proves that the disk has all of that guest's swap-outs, and any other guest is accepted only once the VM is empty |
 
 ## What they found in the product
 
@@ -25,7 +31,8 @@ No client can see that: the guest died with the power, a new one gets zeros anyw
 | 110398 | Garbage stayed on a pool node that had moved, and writes were refused. We suspect an inventory that waited at its former address, and have no scripted test | Such calls are abandoned |
 | 174988 | A host that overbooks was refused until an idle neighbour had heard of a new node | A fully reserved pool is polled as a full one is |
 | Plain 2529 | After a recovery without a majority, an old disk was offered `trust-disk` at the cost of unanswered writes only. It could have given stale pages | The order states that risk |
-| 122260, 123649, 132908 | A host that overbooks fills another's reserved room, while a node is replaced and etcd restored | **Open.** The code for grants is as before the ledger, but 206 seeds of this shape did not show it on the former protocol |
+| 122260, 123649, 132908 | A host that overbooks fills another's reserved room, while a node is replaced and etcd restored | Neither cause needs a restore. A new node kept no room for a host that was down, and now asks its peers. And the room that was set aside for a drain overlapped the unused reservations, and counted one copy of a segment that needed two |
+| 70004495, before the ledger | A drain waited with 76 KiB left, while every other node held 98% or more of what it may grant | None: that pool is full. The simulated operator now removes VMs from 97% on, as listed below |
 
 ## Every allowance that was widened
 

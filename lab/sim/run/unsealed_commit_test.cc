@@ -62,5 +62,60 @@ TEST_F(UnsealedCommit, AChangeToAVmIsSealedBeforeItIsApplied) {
   EXPECT_EQ(sealed_commits(), host.computer().rollback_marker.counter->commits);
 }
 
+// No other node has heard of a memory guest's commit, and the guest and the marker go with the
+// power. So the commit passes for torn, and the index names what its pages held before.
+struct UnsealedSwapOut : testing::Test, PagingHost {
+  UnsealedSwapOut()
+      : PagingHost({.dram_bytes = 0}, 1, 128, 128, {.dense = 1, .resident_pages = 32}) {}
+
+  SwapSpace& space() { return *guest(0).space(); }
+
+  void swap_out() {
+    const ContentId content = draw_content(world.random(), 1);
+    ASSERT_TRUE(world.run(space().swap_out(0, pack(contents_of(content)), kNever)));
+  }
+
+  void swap_out_and_restart_on_a_bad_record() {
+    swap_out();
+    const PageLocation place = host.shard().location_of(guest(0).model.id(), 0);
+    host.lose_power();
+    const Extents extents(kMiB, host_extent_bytes(kMiB));
+    host.computer().disk.make_unreadable(extents.offset_of(place.extent()) + place.offset() +
+                                         kSectorSize);
+    host.has_bad_sector = true;
+    cluster.note_bad_sector(host);
+    host.start();
+  }
+};
+
+TEST_F(UnsealedSwapOut, TheOlderPageIsNotReadEvenBeforeTheNextGuestAttaches) {
+  swap_out();
+  swap_out_and_restart_on_a_bad_record();
+  guest(0).behavior.resident_pages = 0;
+  ASSERT_TRUE(world.run_until([&] { return host.serving(); }, 60s));
+  Scope reading;
+  reading.spawn([](SwapSpace& vm) -> Task<> { co_await vm.swap_in(0, Need::read); }(space()));
+  world.run_for(10s);
+  EXPECT_EQ(reading.size(), 1);
+  EXPECT_EQ(dynamic_cast<CheckedSpace&>(space()).locate(0).version, Version::none);
+}
+
+TEST_F(UnsealedSwapOut, TheNextGuestFindsZeros) {
+  for (const bool was_stored : {true, false}) {
+    swap_out();
+    if (!was_stored) ASSERT_TRUE(world.run(space().free({0, 1}, kNever)));
+    swap_out_and_restart_on_a_bad_record();
+    heal();
+    EXPECT_TRUE(world.run(space().swap_in(0, Need::read))->contents.is_zero());
+  }
+}
+
+TEST_F(UnsealedSwapOut, SoDoesOneThatHasNothingToFree) {
+  ASSERT_TRUE(world.run(space().free({0, 128}, kNever)));
+  swap_out_and_restart_on_a_bad_record();
+  heal();
+  EXPECT_TRUE(space().is_zero(0));
+}
+
 }  // namespace
 }  // namespace tierswap::sim

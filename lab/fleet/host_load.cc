@@ -96,7 +96,7 @@ Task<Done> HostLoad::offer(Stream stream) {
 // The busiest tenth of the VMs is drawn 46% of the time, and so is that of a VM's pages.
 std::optional<HostLoad::Target> HostLoad::pick(Work work, CheckedVm* within) {
   const auto skewed = [this](size_t count) {
-    const auto even = std::generate_canonical<double, 32>(random_);
+    const double even = static_cast<uint32_t>(random_()) * 0x1p-32;
     return static_cast<uint32_t>(even * even * even * static_cast<double>(count));
   };
   const bool is_local = work == Work::local_write;

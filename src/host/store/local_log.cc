@@ -213,7 +213,7 @@ void LocalLog::note_record(Extent& extent, PageRef page) {
 Task<bool> LocalLog::wait_for_room(VmId vm, Deadline timeout) {
   rare_path<"host: a swap-out waits for room">();
   if (pacer_.has_used_share(vm)) {
-    co_await pacer_.wait();
+    co_await pacer_.wait(vm);
     co_return true;
   }
   const Time end = no_progress_timer_.earliest_end(timeout);

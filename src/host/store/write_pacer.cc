@@ -1,5 +1,6 @@
 #include "host/store/write_pacer.h"
 
+#include "base/deferred.h"
 #include "host/store/tuning.h"
 
 namespace tierswap {
@@ -25,6 +26,32 @@ bool WritePacer::try_take(VmId vm, uint64_t bytes, uint64_t room) {
 bool WritePacer::has_used_share(VmId vm) const {
   const auto taken = taken_.find(vm);
   return taken != taken_.end() && taken->second > share_ && loop_.now() < interval_end_;
+}
+
+// A write that comes straight back keeps its place.
+Task<> WritePacer::wait(VmId vm) {
+  std::list<Promise<>>& queue = waiters_[vm];
+  const auto turn = queue.emplace(is_resuming_ ? queue.begin() : queue.end());
+  const Deferred leave([&] { queue.erase(turn); });
+  if (scope_.size() == 0) scope_.spawn(resume_loop());
+  co_await turn->future();
+}
+
+// Once one of a VM's writes is held back again, the rest are not woken. Thousands may be waiting,
+// and would take the loop's time from those that make room.
+Task<> WritePacer::resume_loop() {
+  while (!waiters_.empty()) {
+    co_await has_room_.wait(interval_end_);
+    is_resuming_ = true;
+    for (auto& [vm, queue] : waiters_) {
+      for (size_t before = SIZE_MAX; !queue.empty() && queue.size() < before;) {
+        before = queue.size();
+        Promise<>(queue.front()).set();
+      }
+    }
+    is_resuming_ = false;
+    std::erase_if(waiters_, [](const auto& it) { return it.second.empty(); });
+  }
 }
 
 bool WritePacer::is_standing() const {

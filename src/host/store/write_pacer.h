@@ -7,6 +7,7 @@
 // The local tier owns it, and only the shard's loop may use it.
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "base/ids.h"
@@ -21,13 +22,16 @@ class WritePacer {
   // Counts the bytes against the VM's share, unless it has used that up.
   bool try_take(VmId vm, uint64_t bytes, uint64_t room);
   bool has_used_share(VmId vm) const;
-  // Until the next interval, or until release() says that room is plentiful again.
-  Task<> wait() { return has_room_.wait(interval_end_); }
+  // Until this write's turn in a later interval, or until release() says that room is plentiful
+  // again. The caller must then try to take its room before it waits for anything else.
+  Task<> wait(VmId vm);
   void release() { has_room_.notify(); }
   // Whether it has held back writes in each interval, for longer than a burst explains.
   bool is_standing() const;
 
  private:
+  Task<> resume_loop();
+
   Loop& loop_;
   Signal has_room_;
   Time interval_end_ = Time::min();
@@ -35,6 +39,9 @@ class WritePacer {
   std::map<VmId, uint64_t> taken_;  // In this interval.
   Time holding_since_;
   Time holding_until_ = Time::min();
+  std::map<VmId, std::list<Promise<>>> waiters_;
+  bool is_resuming_ = false;
+  Scope scope_;
 };
 
 }  // namespace tierswap

@@ -27,11 +27,34 @@ TEST(WritePacer, SharesTheLastRoomOutOverSecondsAndLetsACalmVmPass) {
     EXPECT_EQ(pages[0], pages[3]);
     EXPECT_TRUE(write(9));
     ASSERT_GT(room, 64 * kKiB);
-    world.run(pacer.wait());
+    world.run(pacer.wait(VmId{0}));
   }
   EXPECT_TRUE(pacer.is_standing());
   world.run_for(100ms);
   EXPECT_FALSE(pacer.is_standing());
+}
+
+TEST(WritePacer, ALongQueueIsServedInOrderAndNotWokenInVain) {
+  sim::World world(1);
+  WritePacer pacer(world.loop);
+  int attempts = 0;
+  std::vector<int> served;
+  const auto try_take = [&](int number) {
+    ++attempts;
+    if (!pacer.try_take(VmId{1}, kPageSize, kMiB)) return false;
+    served.push_back(number);
+    return true;
+  };
+  Scope writes;
+  for (int number = 0; number < 1000; ++number) {
+    writes.spawn([](WritePacer& it, std::function<bool()> attempt) -> Task<> {
+      while (!attempt()) co_await it.wait(VmId{1});
+    }(pacer, std::bind_front(try_take, number)));
+  }
+  world.run_for(10s);
+  EXPECT_EQ(served.size(), 1000);
+  EXPECT_TRUE(std::ranges::is_sorted(served));
+  EXPECT_LT(attempts, 3000);
 }
 
 }  // namespace

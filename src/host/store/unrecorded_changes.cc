@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kLastSlot = std::tuple_size_v<RollbackMarker::UnrecordedSlots> - 1;
 constexpr RollbackMarker::Unrecorded kEveryPage{.pages = {0, UINT32_MAX}};
+constexpr PageRef kSeveralPages{kEveryPage.vm, 0};
 
 }  // namespace
 
@@ -24,8 +25,7 @@ UnrecordedChanges::UnrecordedChanges(Machine machine, Index& index, IndexWriter&
       drops_(index.drops()),
       index_writer_(index_writer),
       ledger_(ledger),
-      slots_(machine.rollback_marker.unrecorded()),
-      has_recorded_(machine.loop) {
+      slots_(machine.rollback_marker.unrecorded()) {
   for (size_t slot = 0; slot <= kLastSlot; ++slot) {
     if (slots_[slot].pages.count > 0) {
       rare_path<"host: a change is still unrecorded after a restart">();
@@ -52,41 +52,53 @@ void UnrecordedChanges::add(VmId vm, PageRange pages) {
 // it may overtake one with a drop.
 Task<> UnrecordedChanges::follow(Change change) {
   if (change.slot == kLastSlot) ++last_slot_users_;
-  const uint64_t number = ++added_;
-  {
-    const std::scoped_lock lock(mutex_);
-    changes_.emplace_hint(changes_.end(), number, change);
-  }
+  std::unique_lock lock(mutex_);
+  const auto followed = changes_.emplace(
+      std::piecewise_construct,
+      std::tuple(change.pages.count == 1 ? PageRef{change.vm, change.pages.first} : kSeveralPages),
+      std::forward_as_tuple(loop_, change, ++added_));
+  lock.unlock();
   co_await index_writer_.durable();
   co_await ledger_.record(kNever, change.vm == kEveryPage.vm
                                       ? drops_.committed()
                                       : drops_.last_of(change.vm, change.pages));
-  {
-    const std::scoped_lock lock(mutex_);
-    changes_.erase(number);
-  }
+  followed->second.recorded.notify();
+  lock.lock();
+  changes_.erase(followed);
+  lock.unlock();
   if (change.slot != kLastSlot) free_slots_.push_back(change.slot);
   if (change.slot != kLastSlot || --last_slot_users_ == 0) slots_[change.slot].pages.count = 0;
-  has_recorded_.notify();
+}
+
+void UnrecordedChanges::for_each_touching(this auto& self, VmId vm, PageRange pages, auto visit) {
+  const auto visit_from = [&](PageRef first, PageRef end) {
+    for (auto at = self.changes_.lower_bound(first); at != self.changes_.end() && at->first < end;
+         ++at) {
+      if (at->second.change.touches(vm, pages)) visit(at->second);
+    }
+  };
+  visit_from(kSeveralPages, {kSeveralPages.vm, 1});
+  visit_from({vm, pages.first}, {vm, pages.end()});
 }
 
 // Once the last change counts, only the drops of earlier ones may not.
 Task<> UnrecordedChanges::await_recorded(VmId vm, PageRange pages) {
-  const auto last = std::ranges::find_if(
-      std::views::reverse(changes_), [&](const auto& it) { return it.second.touches(vm, pages); });
-  if (last == changes_.rend()) co_return;
-  for (const uint64_t number = last->first; changes_.contains(number);)
-    co_await has_recorded_.wait();
+  Followed* last = nullptr;
+  for_each_touching(vm, pages, [&](Followed& it) {
+    if (!last || it.number > last->number) last = &it;
+  });
+  if (!last) co_return;
+  co_await last->recorded.wait();
   if (const uint64_t drop = drops_.last_of(vm, pages); drop > 0 && pages.count > 1)
     co_await ledger_.record(kNever, drop);
 }
 
 std::optional<Duration> UnrecordedChanges::longest_wait(VmId vm, PageRange pages) const {
   const std::scoped_lock lock(mutex_);
-  for (const auto& [number, change] : changes_) {
-    if (change.touches(vm, pages)) return loop_.now() - change.added_at;
-  }
-  return {};
+  Time first = kNever;
+  for_each_touching(vm, pages,
+                    [&](const Followed& it) { first = std::min(first, it.change.added_at); });
+  return first == kNever ? std::nullopt : std::optional(loop_.now() - first);
 }
 
 }  // namespace tierswap

@@ -34,8 +34,17 @@ class UnrecordedChanges {
     size_t slot = 0;
     Time added_at;
   };
+  struct Followed {
+    Followed(Loop& loop, Change change, uint64_t number)
+        : change(change), number(number), recorded(loop) {}
+
+    Change change;
+    uint64_t number;  // In the journal's order.
+    Signal recorded;
+  };
 
   Task<> follow(Change change);
+  void for_each_touching(this auto& self, VmId vm, PageRange pages, auto visit);
 
   Loop& loop_;
   const DropList& drops_;
@@ -44,10 +53,9 @@ class UnrecordedChanges {
   RollbackMarker::UnrecordedSlots& slots_;
   std::vector<size_t> free_slots_;
   size_t last_slot_users_ = 0;
-  mutable std::mutex mutex_;            // The loop holds it to change `changes_`.
-  std::map<uint64_t, Change> changes_;  // Numbered in the journal's order.
+  mutable std::mutex mutex_;                  // The loop holds it to change `changes_`.
+  std::multimap<PageRef, Followed> changes_;  // By page. Those of several pages share one key.
   uint64_t added_ = 0;
-  Signal has_recorded_;
   Scope scope_;
 };
 

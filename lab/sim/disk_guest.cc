@@ -42,6 +42,8 @@ Task<> DiskGuest::request(PageNo page) {
     if (random_.chance(0.1)) co_return space_.prefetch(page);
     if (random_.chance(0.5) && co_await read_directly(page)) co_return;
     std::ignore = co_await space_.swap_in(page, Need::read);
+  } else if (random_.chance(0.05)) {
+    co_await write_run(page, timeout);
   } else if (random_.chance(0.9)) {
     std::ignore = co_await write(page, timeout);
   } else if (random_.chance(0.2)) {
@@ -74,6 +76,16 @@ Task<> DiskGuest::give_up_on(Task<> request) {
 Task<Result<>> DiskGuest::write(PageNo page, Duration timeout) {
   return space_.swap_out(page, pack(contents_of(draw_content(random_, behavior_.dense))),
                          loop_.now() + timeout);
+}
+
+Task<> DiskGuest::write_run(PageNo first, Duration timeout) {
+  std::vector<SealedPage> run;
+  const PageNo end = std::min<uint64_t>(first + random_.between(2, 8), pages_);
+  for (PageNo page = first; page < end; ++page) {
+    run.push_back(space_.seal(page, pack(contents_of(draw_content(random_, behavior_.dense))),
+                              loop_.random()));
+  }
+  std::ignore = co_await space_.swap_out(run, loop_.now() + timeout);
 }
 
 Task<> DiskGuest::fill() {

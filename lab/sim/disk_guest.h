@@ -20,6 +20,7 @@ class DiskGuest {
   Task<> request(PageNo page);
   Task<bool> read_directly(PageNo page);
   Task<> give_up_on(Task<> request);
+  Task<> write_run(PageNo first, Duration timeout);
   Task<> fill();
   Task<> fill_from(PageNo& next);
   Task<Result<>> write(PageNo page, Duration timeout);

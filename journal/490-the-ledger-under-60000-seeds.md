@@ -41,7 +41,7 @@ Each had an independent review. None excuses a stale page.
 | The simulator now allows | Seeds |
 |---|---|
 | An order after two lost witnesses, and after a cold start or with an external etcd beside a lost host disk | By design |
-| An order for pool disks that were lost in earlier rounds, beside a backup of an abandoned history | 645, 2123 |
+| An order for pool disks that were lost in earlier rounds, beside a backup of an abandoned history | 645, 2123, 214952 |
 | The loss of a page that a duplicate daemon is changing, with the disk of a successor that has not served | 928 |
 | The loss of a page whose promotion began under a second ago, with the host's disk | 132039 |
 | After an order beside two harmed pool disks: lost pages and missing VMs with `trust-catalog` too, old quotas, and a VM whose removal got no answer | 107827, 114780, 2350 |

@@ -79,6 +79,7 @@ class Cluster {
 
   Time fault_free_since_ = kNever;
   Time healed_at_;
+  uint64_t revivals_when_healed_ = 0;
   std::set<const PoolServer*> gone_when_healed_;
   bool pool_may_have_lost_pages_ = false;
   bool lost_pages_may_be_back_ = false;

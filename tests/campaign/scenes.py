@@ -17,8 +17,10 @@ from pathlib import Path
 
 from tests.campaign.campaign import Campaign
 from tests.campaign.clients import Disk, Guest, within
-from tests.campaign.faults.common import both_ways, change_disk, stop
-from tests.campaign.faults.intruders import LEASE_WAIT_S
+from tests.campaign.faults.common import both_ways, change_disk, pool_pages_held_still, stop
+from tests.campaign.faults.intruders import LEASE_WAIT_S, PUT_SEGMENT, READ_LEDGER, call, calls, checksummed, field
+from tests.campaign.faults.signers import refusal_in, serial, signed_request
+from tests.campaign.faults.thieves import GRANT, spare_key
 from tests.campaign.history import MIB, PAGE, READ, TRIM, WRITE, Vm
 from tests.campaign.node import address_of
 from tests.campaign.tools import now, until
@@ -519,3 +521,76 @@ def no_link_in_the_pool(s):
         time.sleep(3)
         got = outcomes(s.each(cold, WRITE, range(32)) + s.each(fresh, WRITE, give_up=True))
     s.expect("P16", got.keys() == {"ok"}, f"nothing is refused while the host reaches three nodes with room: {got}")
+
+
+@scene(io_uring=False)
+def failing_drive(s: Stage) -> None:
+    def is_admitted(name: str) -> bool:
+        return s.command("vm", "add", name, "--host", 0, "--size", "1MiB", "--quota", "1MiB")["code"] == 0
+
+    vm = s.full_vm("v", 500)
+    for how, kind in ("hung", WRITE), ("failing", READ):
+        with s.host.sick_disk(how):
+            s.within(5, vm, kind, range(64))
+            s.expect("P130", until(lambda: s.oversight.shows("HOST_DISK_FAILED", s.host), 40), f"status shows a drive that is {how}")
+            s.expect("P130", not is_admitted(how), "and its host admits no VM")
+        s.expect("P130", until(lambda: is_admitted(how), 90, 1), "until it works again")
+    s.expect("P40", outcomes(s.each(vm, READ)) == {"ok": 500}, "no page is lost")
+
+
+@scene(pool_nodes=5)
+def general_power_cut(s: Stage) -> None:
+    def cut_power() -> None:
+        for node in s.cluster.all():
+            stop(s.campaign, node, reboot=True)
+
+    def answers() -> dict[str, int]:
+        return outcomes(read for read in s.within(5, vm, READ, range(0, vm.pages, 50)) if read.error is not None)
+
+    vm = s.full_vm("v", 4000)
+    cut_power()
+    for node in s.host, *s.etcd, *s.pool[:-1]:
+        node.start()
+    time.sleep(LEASE_WAIT_S + 15)
+    s.expect("P132", not answers(), "a host does not serve while one pool node is away")
+    s.pool[-1].start()
+    got = outcomes(s.within(LEASE_WAIT_S + 30, vm, READ))
+    s.expect("P132", got == {"ok": 4000}, f"once that has answered, it needs no order: {got}")
+    s.settle(60)
+    with pool_pages_held_still(s.campaign, s.host) as in_pool:
+        cut_power()
+    change_disk(s.campaign, s.host)
+    for node in s.cluster.all():
+        node.start()
+    time.sleep(LEASE_WAIT_S + 15)
+    s.expect("P132", not answers(), "with a lost disk it waits")
+    s.command("host", "trust-catalog", 0, "--force")
+    got = outcomes(s.within(LEASE_WAIT_S + 30, vm, READ))
+    s.expect("P132", got.get("ok", 0) >= in_pool[vm.serial][1] > 0, f"and on an order takes back its {in_pool[vm.serial][1]} pool pages: {got}")
+
+
+@scene(pool_nodes=2, pool_mib=256)
+def puts_without_permits(s: Stage) -> None:
+    """The scene is the daemon of a new host. It sends more than fits on the link between two pool nodes, while the second is paused."""
+    def ask(node, epoch: int, number: int, body: bytes = b"") -> None:
+        reply = call(sender, node, signed_request(sender, sender.number, epoch, number, body))
+        assert not refusal_in(reply), refusal_in(reply)
+
+    def refusals_of_puts(first: int, fenced: bool) -> Counter:
+        bodies = (field(1, serial(1, first + count)) + checksummed(os.urandom(MIB), 2) + field(4, 1) for count in range(48))
+        puts = [signed_request(sender, sender.number, 1, PUT_SEGMENT, body) for body in bodies]
+        with ThreadPoolExecutor(1) as threads, s.pool[1].paused():
+            replies = threads.submit(calls, sender, s.pool[0], puts)
+            time.sleep(0.7)
+            if fenced:
+                ask(s.pool[0], 2, READ_LEDGER)
+        return Counter(refusal_in(reply) or "stored" for reply in replies.result())
+
+    with spare_key(s.campaign, "host") as sender:
+        for node in s.pool:
+            ask(node, 1, READ_LEDGER)
+            ask(node, 1, GRANT, field(2, 100 * MIB) + field(5, serial(1, 1)))
+        got = refusals_of_puts(1, fenced=False)
+        s.expect("P129", got == {"stored": 48}, f"puts that have waited for the partner are stored: {dict(got)}")
+        got = refusals_of_puts(100, fenced=True)
+        s.expect("P129", got.total() == 48 and got["stored"] <= 32, f"but not if their host was fenced meanwhile: {dict(got)}")

@@ -3,7 +3,7 @@
     run.py                         the command
     campaign.py                    one run: the plan, the schedule of faults, and the last look at every page
     cluster.py node.py network.py  the processes and the links between them
-    clients.py load.py             clients that record what they send and get, and the work that they do
+    clients.py qemu.py load.py     clients that record what they send and get, and the work that they do
     oversight.py                   watches `tierswap status`, and does what the runbook asks of an operator
     faults/                        everything that is done to the cluster
     history.py                     the record of a run

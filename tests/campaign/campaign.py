@@ -3,6 +3,7 @@
 import itertools
 import pickle
 import random
+import threading
 import time
 import traceback
 from collections import Counter
@@ -18,6 +19,8 @@ from tests.campaign.tools import all_ended, now, spawn, until
 HEAL_S = 150  # Third copies and the scrub are looked at once a minute.
 FAULT_S = 600  # No fault takes this long, unless the cluster is stuck.
 YOUNG_HOST = "young-host"  # The one fault that comes before the load.
+# Faults that must be alone are seldom drawn, so most runs begin with one of these.
+OPENINGS = [None, "upgrade", "migration", "etcd-restored-by-runbook", "lease-ends", "migration", "cut-off-host-replaced"]
 
 
 def draw_plan(seed):
@@ -37,10 +40,19 @@ def draw_plan(seed):
         power_cuts=seed % 4 > 0,  # A reboot undoes sectors that were not synced.
         brisk=seed % 3 == 0,  # Faults are short, and follow each other quickly.
         io_uring=seed % 5 < 2,  # Without it, reads can be made to fail.
-        direct=False,
+        direct=seed % 11 < 8,  # The nodes bypass the page cache, as they do by default.
+        opening=OPENINGS[seed % len(OPENINGS)],
+        paged=0.1,  # The share of a host's pages that are its memory guest's.
+        copied=0.5,  # The share of the memory guests that pass for a migrating QEMU.
     )
     if rng.random() < 0.35:
         hosts[-1]["overbook"], plan["flood"] = 4, rng.random() < 0.4
+    if rng.random() < 0.3:  # Only now is an extent large enough for a batch of evictions that is stored whole.
+        plan["pool_mib"], plan["paged"] = 64, 0.5
+        for host in hosts[:2]:
+            host["mib"] = 64
+        if rng.random() < 0.6:  # Most batches are stored whole only while whole extents are free.
+            hosts[0].update(mib=192, unused_mib=176)
     return plan
 
 
@@ -58,6 +70,7 @@ class Campaign:
         # What the faults remember, by node.
         self.bad_blocks, self.growth_kib, self.former_machines = Counter(), Counter(), {}
         self.machines = itertools.count(plan["pool_nodes"])
+        self.overloading = threading.Lock()
         spawn(self.oversight.watch)
 
     def rng_for(self, *purpose):
@@ -77,6 +90,9 @@ class Campaign:
                 disks.young_host(self, self.rng_for("young"), self.cluster.all("host")[-1])
                 self.applied[YOUNG_HOST] += 1
             self.load.start()
+            if self.plan["opening"] and self.heal("before the first fault"):
+                self.await_faults([spawn(self.apply, self.plan["opening"], self.rng_for("opening"))])
+                self.heal("after the first fault")
             self.play_episodes(seconds)
             self.last_look()
         except Exception:
@@ -116,10 +132,10 @@ class Campaign:
     def play_episodes(self, seconds):
         """An episode is one fault that must be alone, or up to five that overlap. Many of those begin before the last episode is over."""
         rng, end, running = self.rng_for("episodes"), now() + seconds, []
-        names = [name for name in self.faults if name in FAULTS]
+        names = [name for name in self.faults if name in FAULTS and FAULTS[name].weight]
         alone, mixed = [name for name in names if FAULTS[name].alone], [name for name in names if not FAULTS[name].alone]
         if "old-disk" in names:
-            for node in self.cluster.all():
+            for node in (node for node in self.cluster.all() if not node.old_disk):
                 disks.copy_disk(self, rng, node)
         while now() < end and not self.hopeless():
             if alone and (not mixed or rng.random() < 0.3):

@@ -1,6 +1,7 @@
 """A swap disk's client and a memory guest. Both record what they do in the cluster's history, and judge nothing."""
 
 import array
+import contextlib
 import itertools
 import os
 import random
@@ -13,7 +14,6 @@ import time
 from tests.campaign.history import GARBAGE, MIB, PAGE, READ, SECTOR, WRITE, ZERO, Request
 from tests.campaign.tools import now, spawn, until
 from tests.harness.nbd_client import REPLY, REPLY_MAGIC, NbdClient, export_name, header
-from tests.harness.processes import TIERSWAP
 
 NOISE = random.Random(0).randbytes(MIB + PAGE)
 ZERO_PAGE = bytes(PAGE)
@@ -163,13 +163,15 @@ def within(seconds, cluster, vm, kind, pages, length=1):
 class Guest:
     """guest.c under `tierswap run`. Its record goes into the history at once, and is completed when it ends."""
 
-    def __init__(self, cluster, vm, resident_pages, threads, seed):
+    def __init__(self, cluster, vm, resident_pages, threads, seed, copied: bool = False):
         self.record = cluster.event("guest", vm.host, vm=vm.serial, progress=[], said=[], killed=False, ended=None, code=None, steps=0)
-        command = [TIERSWAP, "run", vm.name, "--sockets", cluster.nodes[vm.host].sockets, "--resident", f"{resident_pages * 4}KiB",
-                   "--", cluster.guest_program, vm.pages, threads, vm.dense, seed]
+        program = cluster.rng.choice(cluster.programs)  # After an upgrade, either release's library may start a guest.
+        command = [program, "run", vm.name, "--sockets", cluster.nodes[vm.host].sockets, "--resident", f"{resident_pages * 4}KiB",
+                   "--", cluster.guest_program, vm.pages, threads, vm.dense, seed, int(copied)]
         self.process = subprocess.Popen([str(word) for word in command], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                                         stderr=subprocess.STDOUT, text=True, errors="replace", start_new_session=True)
         self.listener = spawn(self.listen)
+        self.may_be_unpaged = False
 
     def listen(self):
         for line in self.process.stdout:
@@ -184,7 +186,18 @@ class Guest:
         return self.record["ended"] is None
 
     def ask_to_end(self):
-        self.process.stdin.close()
+        with contextlib.suppress(BrokenPipeError):
+            self.process.stdin.close()
+
+    def set_storming(self, storming: bool) -> None:
+        self.order("s" if storming else "c")
+
+    def set_keeping_pages(self, keeping: bool) -> None:
+        self.order("k" if keeping else "f")
+
+    def order(self, letter: str) -> None:
+        with contextlib.suppress(BrokenPipeError, ValueError):  # It has ended, or was asked to.
+            print(letter, end="", file=self.process.stdin, flush=True)
 
     def kill(self):
         if self.running():

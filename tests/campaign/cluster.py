@@ -1,6 +1,7 @@
 """A cluster from `tierswap init`, with one process for each node, and the history of all that happens to it."""
 
 import json
+import os
 import random
 import subprocess
 from pathlib import Path
@@ -9,10 +10,14 @@ from tests.campaign.history import History, Span
 from tests.campaign.network import Network
 from tests.campaign.node import Node, address_of
 from tests.campaign.tools import now, spawn, until
-from tests.harness.processes import TIERSWAP, compile_c
+from tests.harness.processes import ROOT, TIERSWAP, compile_c, run
 
 GUEST_GROUP = "nogroup"
 COMMAND_S = 150  # A command that takes longer has hung.
+
+
+def last_release() -> str:
+    return os.environ.get("TIERSWAP_EARLIER") or run(ROOT / "tools/build-revision", Path(TIERSWAP).parent, timeout=None).stdout.strip()
 
 
 class Cluster:
@@ -22,13 +27,14 @@ class Cluster:
         self.top, self.dir, self.plan, self.verbose = Path(top), Path(top, "cluster"), plan, verbose
         self.history, self.rng = History(plan), random.Random(plan["seed"])
         self.nodes, self.closed, self.network = {}, False, Network(self)
+        self.programs = [last_release() if plan.get("opening") == "upgrade" else TIERSWAP]  # The last is the one that is installed.
         self.top.chmod(0o755)
         (self.top / "logs").mkdir()
         self.shim = compile_c("harness/disk.c", self.top / "disk.so", "-shared", "-fPIC")
         self.guest_program = compile_c("campaign/guest.c", self.top / "guest")
         counts = {"etcd": 3, "pool": plan["pool_nodes"], "host": len(plan["hosts"])}
         machines = {kind: ",".join(address_of(kind, number) for number in range(count)) for kind, count in counts.items()}
-        subprocess.run([TIERSWAP, "init", "--dir", self.dir, "--etcd", machines["etcd"], "--pool-nodes", machines["pool"],
+        subprocess.run([self.programs[-1], "init", "--dir", self.dir, "--etcd", machines["etcd"], "--pool-nodes", machines["pool"],
                         "--hosts", machines["host"], "--pool-node-nvm", f"{plan['pool_mib']}MiB", "--host-nvm", "64MiB",
                         "--nvm-write-us", str(plan["write_us"]), "--guest-group", GUEST_GROUP], check=True, capture_output=True)
         for kind, count in counts.items():
@@ -83,6 +89,11 @@ class Cluster:
         if self.verbose:
             print(f"{now():7.2f} {text}", flush=True)
 
+    def reached(self, what: str) -> None:
+        """Counts a case that a fault aims for, and has seen happen."""
+        self.event("reached", what=what)
+        self.say(f"  {what}")
+
     def expect(self, promise, held, complaint):
         """Records a check that needs no history. Returns `held`."""
         self.event("seen", promise=promise, held=bool(held), what=complaint)
@@ -94,7 +105,7 @@ class Cluster:
         """Its `code` is None if it hung. One that hung or crashed is always recorded."""
         began, words = now(), [str(word) for word in words]
         try:
-            done = subprocess.run([TIERSWAP, *words, "--cluster", self.dir], capture_output=True, text=True, timeout=COMMAND_S)
+            done = subprocess.run([self.programs[-1], *words, "--cluster", self.dir], capture_output=True, text=True, timeout=COMMAND_S)
             code, out, error = done.returncode, done.stdout, done.stderr
         except subprocess.TimeoutExpired:
             code, out, error = None, "", ""

@@ -11,6 +11,7 @@ import itertools
 import threading
 import time
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 
 from tests.campaign.clients import Disk, Guest
 from tests.campaign.history import MIB, NEVER, PAGE, READ, TRIM, WRITE, ZERO, ZEROES, Vm
@@ -28,6 +29,8 @@ class Load:
         self.history, self.plan = cluster.history, cluster.plan
         self.running, self.clients, self.guests, self.serials = True, [], {}, itertools.count()
         self.resting = set()  # The hosts whose busy and cold clients send nothing.
+        self.storms = Counter()  # For each host, the faults that want its clients to go flat out.
+        self.lent = set()  # The hosts whose memory VM a fault has borrowed.
         self.sweeps_asked, self.sweeps_done = Counter(), Counter()  # For each host, and for each VM.
         self.sweeping = defaultdict(threading.Lock)
 
@@ -75,9 +78,9 @@ class Load:
         pool_pages = plan["pool_nodes"] * (plan["pool_mib"] - spare_mib) * MIB / 2 / (PAGE + 128) / len(hosts)
         self.add_vm("tight", hosts[0], "tight", 256, 128)
         for host, settings in zip(hosts, plan["hosts"]):
-            share = 0.85 * max(0, settings["mib"] - spare_mib) * MIB / (PAGE + 128) + plan["fill"] * pool_pages
+            share = 0.85 * max(0, settings["mib"] - settings.get("unused_mib", 0) - spare_mib) * MIB / (PAGE + 128) + plan["fill"] * pool_pages
             share = share * (2.2 if plan["flood"] and host is hosts[-1] else 1) - 128 * (host is hosts[0])
-            for name, role, part in ("mem", "memory", 0.1), ("cold", "cold", 0.25), ("a", "busy", 0.6), ("b", "busy", 1):
+            for name, role, part in ("mem", "memory", plan["paged"]), ("cold", "cold", 0.25), ("a", "busy", 0.6), ("b", "busy", 1):
                 pages = max(512, int(share * part) // 256 * 256) if role == "memory" else int(share * part)
                 while pages > 64 and not self.add_vm(f"{name}{host.number}", host, role, pages, pages):
                     pages = 0 if role == "memory" else pages * 15 // 16
@@ -111,6 +114,37 @@ class Load:
         finally:
             self.resting.discard(host.name)
 
+    @contextlib.contextmanager
+    def storm(self, host) -> Iterator[None]:
+        def change(step: int) -> None:
+            self.storms[host.name] += step
+            if guest := self.guests.get(host.name):
+                guest.set_storming(self.storms[host.name] > 0)
+
+        change(1)
+        try:
+            yield
+        finally:
+            change(-1)
+
+    @contextlib.contextmanager
+    def without_new_guests(self, host) -> Iterator[None]:
+        with host.state:
+            self.lent.add(host.name)
+        try:
+            yield
+        finally:
+            self.lent.discard(host.name)
+
+    @contextlib.contextmanager
+    def borrow_memory_vm(self, host) -> Iterator[Vm]:
+        with self.without_new_guests(host):
+            if guest := self.guests.get(host.name):
+                guest.ask_to_end()
+                until(lambda: not guest.running(), 10)
+                guest.kill()
+            yield self.vms(host, "memory")[0]
+
     def sweep(self, host):
         """Has each busy and cold VM of the host read whole, before it is written again."""
         self.sweeps_asked[host.name] += 1
@@ -136,7 +170,7 @@ class Load:
         disk, habits = Disk(self.cluster, vm), Habits(vm, rng)
         while self.running and disk.connected():
             self.attend(vm, disk)
-            habits.change()
+            habits.change(storming=self.storms[vm.host] > 0)
             end = now() + rng.uniform(0.5, 4)
             while now() < end and self.running and disk.socket and not self.must_attend(vm):
                 count = habits.depth - len(disk.pending)
@@ -166,17 +200,20 @@ class Load:
         while self.running:
             with host.state:  # Not in the middle of a reboot.
                 guest = None
-                if not host.closed_to_clients:
+                if not host.closed_to_clients and vm.host not in self.lent:
                     resident = max(128, int(vm.pages * rng.uniform(0.15, 0.5)))
-                    self.guests[vm.host] = guest = Guest(self.cluster, vm, resident, rng.choice([2, 4, 6]), rng.randrange(1, 60000))
+                    self.guests[vm.host] = guest = Guest(self.cluster, vm, resident, rng.choice([2, 4, 6]), rng.randrange(1, 60000),
+                                                         copied=rng.random() < self.plan["copied"])
+                    guest.set_storming(self.storms[vm.host] > 0)
             if guest:
                 self.outlive(vm, guest, rng)
             time.sleep(0.5)
 
     def outlive(self, vm, guest, rng):
         until(lambda: not guest.running() or not self.running, rng.uniform(20, 150))
-        if guest.record["steps"] and guest.running():
-            self.cluster.expect("P52", not Disk(self.cluster, vm).dial(), f"the disk of {vm}, a memory guest, took a client")
+        if guest.record["steps"] and guest.running() and vm.host not in self.lent:
+            with contextlib.closing(Disk(self.cluster, vm)) as disk:
+                self.cluster.expect("P52", not disk.dial() or guest.may_be_unpaged, f"the disk of {vm}, a memory guest, took a client")
         if self.running and rng.random() < 0.3:
             guest.kill()
         else:
@@ -255,10 +292,13 @@ class Habits:
         self.vm, self.rng, self.cursor, self.written = vm, rng, 0, [0]
         self.change()
 
-    def change(self):
+    def change(self, storming: bool = False):
         rng = self.rng
         self.depth, self.pace = rng.choice([1, 4, 16, 64, 128]), rng.choice([0.001, 0.003, 0.003, 0.01])
         self.writes, self.pattern = rng.choice([0.05, 0.3, 0.5, 0.9]), rng.choice(["hot", "hot", "uniform", "scan", "revisit"])
+        self.storming = storming
+        if storming:
+            self.depth, self.pace, self.writes, self.pattern = 16, 0.002, 0.7, rng.choice(["uniform", "scan"])
 
     def choose_pages(self):
         rng, pages = self.rng, self.vm.pages
@@ -266,6 +306,8 @@ class Habits:
         hot = int(now() / 7) * 977 + int(rng.paretovariate(0.5))  # All connections share this spot, which moves.
         page = {"hot": hot, "uniform": rng.randrange(pages), "scan": self.cursor, "revisit": rng.choice(self.written)}[pattern] % pages
         length = min(pages - page, rng.choices([1, rng.randint(2, 8), rng.randint(9, 40), 200], [880, 110, 9.7, 0.3])[0])
+        if self.storming:
+            length = min(pages - page, rng.randint(8, 32))
         if pattern == "scan":
             self.cursor = page + length
         return page, length

@@ -18,7 +18,7 @@ from tests.campaign.history import PAGE, SECTOR
 from tests.campaign.tools import now, until
 from tests.harness import node
 from tests.harness.node import copy_folder, empty_folder
-from tests.harness.processes import TIERSWAP, is_stopped
+from tests.harness.processes import is_stopped
 
 PROGRAMS = {"host": "host", "pool": "pool-node", "etcd": "etcd-member"}
 SUBNETS = {"host": 1, "pool": 2, "etcd": 3}
@@ -35,7 +35,7 @@ class Node(node.Node):
     def __init__(self, cluster, kind, number, settings):
         self.cluster, self.kind, self.number = cluster, kind, number
         config = cluster.dir / "config" / f"{kind}{number}" / f"{PROGRAMS[kind]}.toml"
-        super().__init__(dict(name=f"{kind}/{number}", pid=None, argv=[TIERSWAP, PROGRAMS[kind], "--config", config],
+        super().__init__(dict(name=f"{kind}/{number}", pid=None, argv=[cluster.programs[-1], PROGRAMS[kind], "--config", config],
                               log=cluster.top / "logs" / f"{kind}{number}", data=self.new_folder("data")),
                          group=50000 + 100 * SUBNETS[kind] + number)
         self.address = self.setting("metrics").split(":")[0]
@@ -64,6 +64,11 @@ class Node(node.Node):
     @property
     def nvm(self):
         return self.data / "nvm0"
+
+    @property
+    def first_mib(self) -> int:
+        plan = self.cluster.plan
+        return plan["hosts"][self.number]["mib"] if self.kind == "host" else plan["pool_mib"]
 
     @property
     def unsynced(self):
@@ -111,11 +116,14 @@ class Node(node.Node):
             shim["NO_IO_URING"] = "1"
         return {**os.environ, **shim}
 
+    def spawn(self, *words: str) -> subprocess.Popen:
+        return super().spawn(*words, env=self.environment(), stdin=subprocess.DEVNULL, start_new_session=True)
+
     def start(self, supervised=True, flags=()):
         with self.state:
             self.note("start")
             self.count_as_down()
-            super().start(*flags, env=self.environment(), stdin=subprocess.DEVNULL, start_new_session=True)
+            super().start(*flags)
             self.supervised = supervised
 
     def count_as_down(self):
@@ -139,6 +147,13 @@ class Node(node.Node):
             self.signal(signal.SIGKILL)
             self.process.wait()
             until(lambda: not self.signal(0), 10, 0.005)
+
+    def end_by(self, number: int) -> None:
+        with self.state:
+            self.count_as_down()
+            self.signal(number)
+            self.cluster.expect("P72", until(lambda: self.ended() and not self.signal(0), 30, 0.01), f"{self.name} ignores signal {number}")
+            self.kill()
 
     @contextlib.contextmanager
     def paused(self):

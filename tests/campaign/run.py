@@ -7,7 +7,8 @@
     python3 -m tests.campaign.run --judge FOLDER/history.pickle      judges a kept history again
     SYNCS_LIE=1 python3 -m tests.campaign.run --faults reboot        shows that it notices syncs that do not save
 
-It needs root, and for each run about two cores, 1 GiB and three minutes. It leaves nothing running. TIERSWAP names the program.
+It needs root, and for each run about two cores, 1 GiB and four minutes. It leaves nothing running. TIERSWAP names the program.
+A run that opens with `upgrade` starts on TIERSWAP_EARLIER, or on the last release, which it builds.
 A seed repeats the choices, but not the timing. A run with a complaint leaves its history and logs under --keep.
 """
 
@@ -34,14 +35,23 @@ from tests.campaign.verdict import Verdict
 
 
 def coverage(history):
-    """What the run exercised, from the nodes' metrics: pages read from each tier, and MiB moved for each cause."""
-    totals, last = Counter(), {}
+    """What the run exercised, by the nodes' metrics, by `status`, and by what the faults saw happen."""
+    totals, last = Counter(event["what"] for event in history.all("reached")), {}
+
+    def add_growth(source: str, key: str, figure: float) -> None:
+        before, last[source, key] = last.get((source, key), 0), figure
+        growth = figure - before if figure >= before else figure  # A restart resets it.
+        totals[key.replace("_total", "").replace("_bytes", "_MiB")] += growth / (MIB if "bytes" in key else 1)
+
     for sample in history.all("metrics"):
         for key, figure in sample["figures"].items():
             if key.startswith(("moved", "pool_repaired", "swap_ins")):
-                before, last[sample["node"], key] = last.get((sample["node"], key), 0), figure
-                growth = figure - before if figure >= before else figure  # A restart resets it.
-                totals[key.replace("_total", "").replace("_bytes", "_MiB")] += growth / (MIB if "bytes" in key else 1)
+                add_growth(sample["node"], key, figure)
+    for status in (sample["status"] for sample in history.all("status")):
+        totals.update({f"samples with {problem['code']}" for problem in status["problems"]})
+        totals["samples with huge pages"] += any(vm.get("huge_bytes") for vm in status["vms"])
+        for vm in (vm for vm in status["vms"] if vm["answers"]):
+            add_growth(vm["id"], "streamed_bytes", vm.get("streamed_bytes", 0))
     return {key: round(total) for key, total in totals.items()}
 
 
@@ -87,9 +97,11 @@ def play_one(options):
         if is_scene:
             campaign, history, promises = play_scene(top, options.only, options.verbose)
         else:
-            plan = {**draw_plan(int(options.only)), **json.loads(options.plan)}
+            plan, faults = {**draw_plan(int(options.only)), **json.loads(options.plan)}, choose_faults(options)
+            if plan["opening"] not in faults:
+                plan["opening"] = None
             print("PLAN", json.dumps(plan), flush=True)
-            campaign, promises = Campaign(top, plan, choose_faults(options), options.verbose), None
+            campaign, promises = Campaign(top, plan, faults, options.verbose), None
             threading.excepthook = lambda failure: campaign.cluster.expect(
                 "the campaign itself", False, "".join(traceback.format_exception(failure.exc_value)))
             history = campaign.run(options.seconds)

@@ -298,7 +298,7 @@ def short_file(c, rng, node):
     if node.down:
         return False
     stop(c, node, reboot=rng.random() < 0.5)
-    first_size = (c.plan["hosts"][node.number]["mib"] if node.kind == "host" else c.plan["pool_mib"]) * MIB
+    first_size = node.first_mib * MIB
     length = rng.choice([first_size - PAGE, rng.randrange(3 * PAGE, first_size), rng.randrange(3, first_size // PAGE) * PAGE])
     must_refuse(c, node, node.nvm.read_bytes()[:length], "P66", f"a copy that ends at {length}")
     return True

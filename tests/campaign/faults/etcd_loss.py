@@ -1,7 +1,9 @@
 """etcd goes back to a backup, or is emptied, beside other changes and losses. That may cost no page and no right answer."""
 
 import contextlib
+import signal
 import time
+from collections.abc import Callable
 
 from tests.campaign.clients import within
 from tests.campaign.faults import intruders, pool_changes, processes
@@ -32,6 +34,30 @@ def lose_etcd(c, emptied):
         member.forget_old_disk()
         if emptied:
             member.config.with_name(member.setting("first_start")).touch()
+    for member in members:
+        member.start()
+
+
+def put_backups_back(c) -> None:
+    lose_etcd(c, emptied=False)
+
+
+def put_backups_back_and_announce(c) -> None:
+    put_backups_back(c)
+    c.oversight.insist("etcd", "announce-restore")
+
+
+def restore_one_member(c) -> None:
+    members = c.cluster.all("etcd")
+    first = c.cluster.rng.choice(members)
+    for member in members:
+        stop(c, member)
+    for member in members:
+        change_disk(c, member, old=member is first)
+        member.forget_old_disk()
+    first.start(flags=["--alone"])
+    c.cluster.expect("P72", until(lambda: not first.down, 60), f"{first.name} does not run alone on its backup: {first.last_words()}")
+    first.end_by(signal.SIGINT)
     for member in members:
         member.start()
 
@@ -82,7 +108,7 @@ def remove_without_the_pool(c, vm):
 
 
 @fault(6, ["host"], alone=True)
-def etcd_restored(c, rng, host):
+def etcd_restored(c, rng, host, restore: Callable = put_backups_back):
     """In one outage etcd goes back, and the host and one pool node may lose their disks. One pool node may return late.
 
     The host's VMs stay as the backup has them, but for one removal, since the runbook has a host wait for VMs that etcd has forgotten.
@@ -99,16 +125,41 @@ def etcd_restored(c, rng, host):
             c.oversight.settle(40)
         time.sleep(2)
         moved = the_host_moves in changes
-        outage(c, rng, host, doomed, emptied=False, host_disk="kept" if moved else rng.choice(["kept", "empty", "empty", "old"]))
+        host_disk = "kept" if moved else rng.choice(["kept", "empty", "empty", "old"])
+        outage(c, rng, host, doomed, restore, host_disk)
         if moved:
             intruders.start_former_machine(c, rng, host)
         finish_outage(c, rng, host)
+        if restore is not put_backups_back:
+            answer_for_the_disk(c, host, is_current=host_disk == "kept")
         if doomed and doomed.removed == NEVER:
             c.oversight.settle(60)  # The host may need an order first.
             c.load.remove_vm(doomed)
 
 
-def outage(c, rng, host, doomed, emptied, host_disk):
+def answer_for_the_disk(c, host, is_current: bool) -> None:
+    """A host that reboots just after a known restore may wait for the operator, who vouches for its disk or empties it."""
+    def asks() -> bool:
+        return any(problem["node"] == host.name and "may have forgotten that this disk is out of date" in problem["detail"]
+                   for problem in c.oversight.status()["problems"])
+
+    until(lambda: asks() or c.oversight.settle(3), 90)
+    if asks() and is_current:
+        c.oversight.insist("host", "trust-disk", host.number, "--force", seconds=30)
+    elif asks():
+        stop(c, host)
+        change_disk(c, host)
+        host.start()
+
+
+@fault(4, ["host"], alone=True)
+def etcd_restored_by_runbook(c, rng, host) -> None:
+    restore = rng.choice([restore_one_member, restore_one_member, put_backups_back_and_announce])
+    etcd_restored(c, rng, host, restore)
+    c.cluster.reached(restore.__name__.replace("_", " "))
+
+
+def outage(c, rng, host, doomed, restore, host_disk):
     pool = c.cluster.all("pool")
     victim = rng.choice([None, pool[-1], rng.choice(pool)])
     if victim and (c.oversight.leaving() or not harm(c, victim)):
@@ -134,7 +185,7 @@ def outage(c, rng, host, doomed, emptied, host_disk):
             change_disk(c, host, old=host_disk == "old", in_pool=count.in_pool)
     if victim:
         change_disk(c, victim, old=victim.old_disk is not None and rng.random() < 0.4)
-    lose_etcd(c, emptied)
+    restore(c)
     until(lambda: not any(member.down for member in c.cluster.all("etcd")), 60)
 
 

@@ -56,15 +56,15 @@ def blackout(c, rng):
     together(c, rng, c.cluster.all(*rng.choice([(), (), ("pool",), ("pool", "host")])), power=rng.random() < 0.6)
 
 
-@fault(2, ["host"])
-def enlarge(c, rng, host):
-    """A host is given more NVM, and fails while its file grows. The verdict goes on counting the first size."""
-    stop(c, host)
-    c.growth_kib[host.name] += 256
-    host.configure(nvm=f"{c.plan['hosts'][host.number]['mib'] * 1024 + c.growth_kib[host.name]}KiB")
-    host.start()
+@fault(4, ["host", "pool"])
+def enlarge(c, rng, node):
+    """A node is given more NVM, and fails while its file grows. The verdict goes on counting the first size."""
+    stop(c, node)
+    c.growth_kib[node.name] += 256
+    node.configure(nvm=f"{node.first_mib * 1024 + c.growth_kib[node.name]}KiB")
+    node.start()
     time.sleep(rng.uniform(0.01, 0.08))
-    crash_loop(c, rng, host)
+    crash_loop(c, rng, node)
 
 
 @fault(2)
@@ -92,9 +92,13 @@ def huge_pages(c, rng) -> bool:
     if not vms:
         return False
     vm = rng.choice(vms)
+    if not (guest := c.load.guests.get(vm.host)):
+        return False
+    guest.set_keeping_pages(True)
     whole, part = f"{vm.pages * 4}KiB", f"{max(128, int(vm.pages * rng.uniform(0.15, 0.7))) * 4}KiB"
     c.cluster.command("vm", "set", vm.name, "--resident", whole, "--max", whole, "--no-wait")
     had_some = until(lambda: (c.cluster.ask("vm", "show", vm.name) or {}).get("huge_bytes"), 10)
+    guest.set_keeping_pages(False)
     time.sleep(duration(c, rng))
     c.cluster.command("vm", "set", vm.name, "--resident", part, "--no-wait")
     return bool(had_some)

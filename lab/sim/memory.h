@@ -58,9 +58,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   void set_resident_limit(uint32_t pages);
   void set_unmaps(bool unmaps) { unmaps_ = unmaps; }
   const std::optional<Error>& stopped() const { return stopped_; }
-  // So many present pages count against no limit, as while its hypervisor copies it.
-  void allow_streamed(uint32_t pages) { allowed_ = pages; }
-  uint32_t held_pages() const { return resident_ - std::min(resident_, allowed_); }
+  uint32_t held_pages() const { return resident_; }
 
   // Called whenever it holds the most that it will for a while: after an install, and before a
   // discard.
@@ -92,7 +90,6 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   Loop& daemon_;
   std::vector<Frame> frames_;
   uint32_t resident_ = 0;
-  uint32_t allowed_ = 0;
   uint32_t resident_limit_;
   uint32_t binding_limit_ = resident_limit_;
   std::optional<uint32_t> noted_limit_;

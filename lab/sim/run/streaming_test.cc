@@ -1,7 +1,6 @@
 // What a real pager does while a hypervisor copies its guest's memory.
 #include <gtest/gtest.h>
 
-#include "host/pager/streamer.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -21,8 +20,6 @@ struct CopiedGuest : PagingHost {
                    1, kPages, kPages, {.dense = 1, .fullness = 0.8, .resident_pages = kResident}) {
     heal();
     run(touch_all(0));
-    // A pager that takes over, or a guest that stores, may keep one window beside the next.
-    memory->allow_streamed(3 * Streamer::max_pages(kPages));
   }
 
   pb::VmStatus status() { return host.shard().status().vms(0); }

@@ -48,7 +48,7 @@ Result<> Memory::install(PageNo first, ByteView contents) {
   }
   const PageRange range = range_around(first);
   if (range.end() <= pages() && std::ranges::all_of(frames(range), &Frame::present) &&
-      world_.random().chance(0.1)) {
+      has_khugepaged_ && world_.random().chance(0.1)) {
     for (Frame& frame : frames(range)) frame.is_huge = true;  // As khugepaged may do.
   }
   audit();

@@ -58,6 +58,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   void set_resident_limit(uint32_t pages);
   void set_unmaps(bool unmaps) { unmaps_ = unmaps; }
   const std::optional<Error>& stopped() const { return stopped_; }
+  void stop_khugepaged() { has_khugepaged_ = false; }
   uint32_t held_pages() const { return resident_; }
 
   // Called whenever it holds the most that it will for a while: after an install, and before a
@@ -90,6 +91,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   Loop& daemon_;
   std::vector<Frame> frames_;
   uint32_t resident_ = 0;
+  bool has_khugepaged_ = true;
   uint32_t resident_limit_;
   uint32_t binding_limit_ = resident_limit_;
   std::optional<uint32_t> noted_limit_;

@@ -1,6 +1,7 @@
 // What a real pager does while a hypervisor copies its guest's memory.
 #include <gtest/gtest.h>
 
+#include "host/pager/tuning.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -11,13 +12,13 @@ constexpr uint32_t kResident = 96;
 
 // One guest with untouched pages, local ones and some in the pool. It checks whatever is loaded.
 struct CopiedGuest : PagingHost {
-  CopiedGuest()
+  explicit CopiedGuest(uint32_t quota = kPages)
       : PagingHost({.pool_nodes = 3,
                     .dram_bytes = 0,
                     .pool_nvm_bytes = 8 * kMiB,
                     .policy = "heat",
                     .sharing = Sharing::none},
-                   1, kPages, kPages, {.dense = 1, .fullness = 0.8, .resident_pages = kResident}) {
+                   1, kPages, quota, {.dense = 1, .fullness = 0.8, .resident_pages = kResident}) {
     heal();
     run(touch_all(0));
   }
@@ -38,7 +39,8 @@ struct CopiedGuest : PagingHost {
   Task<> touch(PageNo page, bool stores, int32_t thread) {
     if (is_being_freed[page]) co_return;
     std::optional<ContentId> stored;
-    if (stores) stored = world.random().chance(0.2) ? kZeros : draw_content(world.random(), 1);
+    if (stores)
+      stored = world.random().chance(zeros_share) ? kZeros : draw_content(world.random(), 1);
     ++users[page];
     const ContentId found = co_await memory->access(page, stored, thread);
     --users[page];
@@ -73,6 +75,7 @@ struct CopiedGuest : PagingHost {
   std::array<int, kPages> users{};
   std::array<bool, kPages> is_being_freed{};
   PageNo position = 0;
+  double zeros_share = 0.2;  // Of the stores.
 };
 
 TEST(Streaming, CopyingAGuestWritesAlmostNothingAndLeavesItsResidentPages) {
@@ -89,6 +92,26 @@ TEST(Streaming, CopyingAGuestWritesAlmostNothingAndLeavesItsResidentPages) {
     evicted += were_present[page] && !run.memory->is_present(page);
   EXPECT_LT(evicted, kPages / 16);
   EXPECT_LE(std::ranges::count(run.present(), true), kResident);
+}
+
+TEST(Streaming, AGuestCanBeCopiedWhileNoneOfItsPagesCanBeSaved) {
+  CopiedGuest run;
+  run.memory->stop_khugepaged();  // A page that stays in a huge one would keep its frame.
+  run.run(run.touch_all(0, 1));
+  const uint64_t swap_outs = run.status().swap_outs();
+  run.host.computer().disk.write_latency = 1h;
+  run.run(run.touch_all(Memory::kCopier));
+  EXPECT_EQ(run.status().swap_outs(), swap_outs);
+}
+
+TEST(Streaming, AGuestWithTheSmallestQuotaIsCopiedAndLoadedWithoutARefusal) {
+  CopiedGuest run(kPages - kResident + tuning::kMinQuotaSlackPages);
+  run.zeros_share = 0;
+  run.run(run.memory->free({0, kPages}));
+  std::ranges::fill(run.contents, kZeros);
+  run.run(run.touch_all(Memory::kCopier, 1));
+  run.run(run.touch_all(Memory::kCopier));
+  EXPECT_EQ(run.host.shard().status().refused(), 0);
 }
 
 TEST(Streaming, APageThatIsSwappedOutAnewAfterItWasReadAheadIsNotShownAsItWas) {

@@ -53,12 +53,18 @@ uint64_t EvictionThrottle::min_quota(uint32_t pages, uint32_t resident_limit) {
          std::min(max_spare_at(resident_limit), tuning::kMinQuotaSlackPages);
 }
 
-// A vacant frame is one more page stored, so a tight quota limits them.
-uint32_t EvictionThrottle::max_spare() const {
+// A frame that is vacant or streams is one more page stored, so a tight quota limits them.
+int64_t EvictionThrottle::quota_slack() const {
   const int64_t quota = space_.spec().quota_bytes() / kPageSize;
-  const int64_t unconstrained = max_spare_at(frames_.limit());
-  if (quota >= frames_.pages()) return unconstrained;
-  return std::clamp<int64_t>(quota + frames_.limit() - frames_.pages(), 0, unconstrained);
+  return quota >= frames_.pages() ? INT64_MAX : quota + frames_.limit() - frames_.pages();
+}
+
+uint32_t EvictionThrottle::max_spare() const {
+  return std::clamp<int64_t>(quota_slack() - frames_.window(), 0, max_spare_at(frames_.limit()));
+}
+
+uint32_t EvictionThrottle::max_stream_window() const {
+  return std::clamp<int64_t>(quota_slack() / 2, 0, max_spare_at(frames_.limit()));
 }
 
 int64_t EvictionThrottle::low_watermark() const {

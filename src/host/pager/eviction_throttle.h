@@ -56,6 +56,7 @@ class EvictionThrottle {
   Duration stall_timeout() const;
 
   int64_t headroom() const { return headroom_.high(max_spare() / 2); }
+  uint32_t max_stream_window() const;
   // A batch may overshoot the guest's share. Smaller ones would cost most just when cores are
   // short.
   uint32_t batch() const {
@@ -65,6 +66,7 @@ class EvictionThrottle {
   Duration typical_swap_out() const { return typical_swap_out_; }
 
  private:
+  int64_t quota_slack() const;
   uint32_t max_spare() const;  // Vacant frames and victims together.
 
   const Frames& frames_;

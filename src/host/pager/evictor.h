@@ -32,6 +32,8 @@ class Evictor {
 
   // The frames that it tries to keep vacant.
   int64_t headroom() const { return throttle_.headroom(); }
+  // The most frames that it can vacate for streamed pages, beside those.
+  uint32_t max_stream_window() const { return throttle_.max_stream_window(); }
 
   // For a store to a protected page. It cancels the page's eviction, and then goes ahead. But if a
   // guest that is short of frames has cancelled too many, the store waits for the eviction to end.

@@ -63,13 +63,19 @@ void Frames::set_limit(uint32_t limit) {
   shrink_credits_ = -int64_t{leaving_};  // Those pages may have gone before the change.
 }
 
-void Frames::give_up(int64_t frames) {
+int64_t Frames::take_vacant_up_to(int64_t frames) {
   for (int64_t vacant = vacant_; frames > 0 && vacant > 0;) {
     const int64_t taken = std::min(frames, vacant);
-    if (!vacant_.compare_exchange_weak(vacant, vacant - taken)) continue;
-    limit_ -= taken;
-    return;
+    if (vacant_.compare_exchange_weak(vacant, vacant - taken)) return taken;
   }
+  return 0;
+}
+
+void Frames::give_up(int64_t frames) { limit_ -= take_vacant_up_to(frames); }
+
+void Frames::resize_window(uint32_t frames) {
+  if (frames < window_) vacant_ += std::exchange(window_, frames) - frames;
+  window_ += take_vacant_up_to(frames - window_);
 }
 
 void Frames::adopt(PageRange pages) {
@@ -120,7 +126,7 @@ void Frames::arrive(PageNo page, Need need, const Origin& origin, Duration took)
 }
 
 void Frames::keep_streamed(PageNo page) {
-  --vacant_;
+  --window_;
   states_[page] = PageState::fetching;
   arrive(page, Need::prefetch, {}, {});
 }

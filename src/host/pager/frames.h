@@ -14,7 +14,7 @@
 // change is the loop's. So a page stays arriving, although it may be installed and in use, until
 // the loop has heard of that.
 //
-// Invariants: a page holds a frame unless it is absent, fetching or streamed. A resident or
+// Invariants: a page holds a frame unless it is absent or fetching. A resident or
 // outgoing page has its saved bit clear. A page's version is noted before that bit is set, and both
 // before the page is discarded. The swap cache counts a page as resident exactly while it is
 // resident here and has an origin. The pages of a range that is being collapsed stay resident.
@@ -91,9 +91,12 @@ class Frames {
   // For an arriving page, or a fetching one that has got its frame.
   void arrive(PageNo page, Need need, const Origin& origin, Duration took);
 
+  // The *window* is the frames that are set aside for streamed pages. It grows only by vacant ones.
+  uint32_t window() const { return window_; }
+  void resize_window(uint32_t frames);
   bool try_begin_streaming(PageNo page) { return try_leave_absent(page, PageState::streamed); }
   void end_streaming(PageNo page) { states_[page] = PageState::absent; }
-  void keep_streamed(PageNo page);  // It takes a frame even if none is vacant.
+  void keep_streamed(PageNo page);  // Its frame leaves the window.
 
   // Up to `count` resident pages, in page order, now outgoing and claimed.
   std::vector<PageNo> choose_victims(uint32_t count);
@@ -124,6 +127,7 @@ class Frames {
 
  private:
   bool try_take_vacant(int64_t reserve);
+  int64_t take_vacant_up_to(int64_t frames);
   bool try_leave_absent(PageNo page, PageState next);
   void make_resident(PageNo page, Need need);
   void begin_outgoing(PageNo page);
@@ -146,6 +150,7 @@ class Frames {
   uint64_t arrivals_ = 0;
   std::set<PageNo> to_wake_;
   uint32_t leaving_ = 0;
+  uint32_t window_ = 0;
   int64_t shrink_credits_ = 0;  // Frames lost while above the limit, less two for each one gained.
 };
 

@@ -249,13 +249,13 @@ class Pager::Parts {
     check_headroom();
   }
 
-  void on_streamed_pages_kept(std::span<const PageNo> pages) {
+  void on_streamed(std::span<const PageNo> changed) {
     const Time now = loop_.now();
-    for (const PageNo page : pages) {
-      on_frame_taken(page, now);
+    for (const PageNo page : changed) {
+      if (frames_.state(page) == PageState::resident) on_frame_taken(page, now);
       collector_.check_page(page);
     }
-    check_headroom();
+    on_frames_changed();
   }
 
   // Prepaging takes only frames that are to spare, so it calls for no more headroom.
@@ -300,14 +300,14 @@ class Pager::Parts {
   Inbox inbox_{loop_, workers_, [this](auto reports) { on_reports(reports); }};
   DirectLoader direct_{loop_, workers_, memory_, backend_, frames_, inbox_, prefetch_price_};
   Fetcher fetcher_{loop_, memory_, backend_, frames_, [this](PageNo page) { on_fetched(page); }};
-  Streamer streamer_{
-      loop_,   workers_, memory_, backend_,
-      frames_, inbox_,   direct_, [this](auto pages) { on_streamed_pages_kept(pages); }};
   AccessTracker tracker_{loop_, workers_, memory_, frames_, prefetch_price_};
   Collapser collapser_{loop_, workers_, memory_, frames_, backend_.backpressure};
   StaleCopyCollector collector_{loop_, memory_, backend_.space, backend_.backpressure, frames_};
   Evictor evictor_{
       loop_, workers_, memory_, backend_, frames_, collector_, [this] { on_frames_changed(); }};
+  Streamer streamer_{loop_,    workers_, memory_,
+                     backend_, frames_,  evictor_,
+                     inbox_,   direct_,  [this](auto pages) { on_streamed(pages); }};
   std::optional<LimitKeeper> limit_keeper_;
   Scope tasks_;
 };

@@ -10,10 +10,8 @@
 namespace tierswap {
 namespace {
 
-uint32_t max_batch_for(uint32_t guest_pages) {
-  return std::clamp(guest_pages / tuning::kGuestPagesPerStreamBatchPage,
-                    tuning::kMinStreamBatchPages, tuning::kMaxStreamBatchPages);
-}
+// One more batch may be on its way out.
+constexpr uint32_t kBatchesPerWindow = tuning::kLiveStreamBatches + 1;
 
 ByteView zeros(uint32_t pages) {
   // It is never written, so the kernel backs all of it with one page.
@@ -24,23 +22,30 @@ ByteView zeros(uint32_t pages) {
 }  // namespace
 
 Streamer::Streamer(Loop& loop, WorkerScope& workers, GuestMemory& memory,
-                   const MemoryBackend& backend, Frames& frames, Inbox& inbox, Observer& others,
-                   std::function<void(std::span<const PageNo>)> on_resident)
+                   const MemoryBackend& backend, Frames& frames, const Evictor& evictor,
+                   Inbox& inbox, Observer& others,
+                   std::function<void(std::span<const PageNo>)> on_left)
     : loop_(loop),
       workers_(workers),
       memory_(memory),
       reader_(backend.direct),
       cache_(backend.cache),
       frames_(frames),
+      evictor_(evictor),
       inbox_(inbox),
       others_(others),
-      on_resident_(std::move(on_resident)),
+      on_left_(std::move(on_left)),
       changed_(loop),
       retired_(loop) {}
 
-// One more batch may be on its way out.
-uint32_t Streamer::max_pages(uint32_t guest_pages) {
-  return (tuning::kLiveStreamBatches + 1) * max_batch_for(guest_pages);
+uint32_t Streamer::max_window() const {
+  const uint32_t batch = std::clamp(frames_.pages() / tuning::kGuestPagesPerStreamBatchPage,
+                                    tuning::kMinStreamBatchPages, tuning::kMaxStreamBatchPages);
+  return std::min(kBatchesPerWindow * batch, evictor_.max_stream_window());
+}
+
+uint32_t Streamer::max_batch() const {
+  return std::min<int64_t>(supply_, max_window()) / kBatchesPerWindow;
 }
 
 void Streamer::on_faults(std::span<const Fault> faults, Callback prepare) {
@@ -75,7 +80,7 @@ bool Streamer::try_serve(const Fault& fault) {
 
 Streamer::Piece& Streamer::piece_with(PageNo streamed) {
   const auto found = std::ranges::find_if(pieces_, [&](const Piece& piece) {
-    return piece.phase != Piece::Phase::reading &&
+    return piece.phase >= Piece::Phase::installing &&
            std::ranges::binary_search(piece.pages, streamed);
   });
   ensure(found != pieces_.end(), "a streamed page is in a piece");
@@ -91,13 +96,13 @@ bool Streamer::try_serve_bulk(const Fault& fault) {
   } else if (memory_.is_saved(page)) {
     is_writing_ = false;
   }
-  // Far above its limit, a guest may still be sent away, but may not go on growing that way.
-  const uint32_t most = max_pages(frames_.pages());
-  if ((is_writing_ || kept_lately_ > most) && -frames_.vacant() > most) return false;
+  supply_ = std::max(supply_, frames_.window() + frames_.vacant());
+  if (max_batch() == 0) return false;
   last_fault_ = loop_.now();
   for (const Piece& piece : pieces_ | std::views::reverse) {
-    if (piece.must_leave() || !piece.span.contains(page)) continue;
-    const bool may_bring_it = piece.phase == Piece::Phase::reading;
+    if (piece.must_leave()) continue;
+    const bool may_bring_it = std::ranges::binary_search(piece.pages, page);
+    if (!may_bring_it && !std::ranges::binary_search(piece.unread, page)) continue;
     reach(*std::shared_ptr(piece.batch));
     return may_bring_it;
   }
@@ -123,16 +128,26 @@ void Streamer::dismiss(PageNo streamed) {
 }
 
 void Streamer::on_frames_vacated() {
-  if (is_writing_ && frames_.vacant() >= 0) changed_.notify();
+  if (in_pieces_ > 0) fit_window();
 }
 
+void Streamer::fit_window() {
+  const uint32_t before = frames_.window();
+  frames_.resize_window(std::max(installed_, std::min(in_pieces_, max_window())));
+  if (frames_.window() > before) changed_.notify();
+}
+
+// Enough for the batches to double, and to replace those that open pages will keep.
 uint32_t Streamer::frames_wanted() const {
-  uint32_t pages = 0;
+  if (in_pieces_ == 0) return 0;
+  const int64_t doubled = std::min(2 * in_pieces_, max_window());
+  uint32_t pages = std::max<int64_t>(doubled - frames_.window(), 0);
   for (const Piece& piece : pieces_) pages += piece.open.size();
   return pages;
 }
 
 std::shared_ptr<Streamer::Batch> Streamer::begin_batch(PageNo first, uint32_t size) {
+  size = std::min(size, max_batch());
   const auto batch = std::make_shared<Batch>(Batch{.size = size, .end = first});
   const auto limit =
       std::min<uint64_t>(frames_.pages(), uint64_t{first} + tuning::kMaxStreamBatchSpan);
@@ -158,8 +173,10 @@ std::shared_ptr<Streamer::Batch> Streamer::begin_batch(PageNo first, uint32_t si
   if (batches_.size() == 1) tasks_.spawn(expire_loop());
   uint32_t live = 0;
   for (const auto& each : batches_) live += each->size;
-  for (; live > tuning::kLiveStreamBatches * max_batch_for(frames_.pages()); retire_oldest())
+  for (; live > tuning::kLiveStreamBatches * max_batch(); retire_oldest())
     live -= batches_.front()->size;
+  in_pieces_ += batch->pages;
+  fit_window();
   while (!pieces.empty()) {
     pieces_.splice(pieces_.end(), pieces, pieces.begin());
     tasks_.spawn(stream(std::prev(pieces_.end())));
@@ -170,7 +187,7 @@ std::shared_ptr<Streamer::Batch> Streamer::begin_batch(PageNo first, uint32_t si
 void Streamer::reach(Batch& batch) {
   if (std::exchange(batch.is_reached, true)) return;
   changed_.notify();
-  begin_batch(batch.end, std::min(2 * batch.size, max_batch_for(frames_.pages())));
+  begin_batch(batch.end, 2 * batch.size);
 }
 
 void Streamer::retire_oldest() {
@@ -180,20 +197,23 @@ void Streamer::retire_oldest() {
   retired_.notify();
 }
 
+// A hypervisor that has waited in vain for frames faults again, and gets smaller batches.
 Task<> Streamer::expire_loop() {
   const auto is_awaited = [](const Piece& piece) {
-    return piece.batch->is_reached && piece.phase < Piece::Phase::shown;
+    return piece.batch->is_reached && piece.phase < Piece::Phase::shown &&
+           piece.phase != Piece::Phase::waiting;
   };
   for (Time seen = Time::min();
        std::exchange(seen, last_fault_) != last_fault_ || std::ranges::any_of(pieces_, is_awaited);)
     co_await loop_.sleep(tuning::kStreamIdleTime);
   while (!batches_.empty()) retire_oldest();
   is_writing_ = false;
-  if (frames_.vacant() >= 0) kept_lately_ = 0;
+  supply_ = 0;
 }
 
 Task<> Streamer::stream(std::list<Piece>::iterator piece) {
   std::vector<PageCopy> copies = co_await read(*piece);
+  piece->phase = Piece::Phase::waiting;
   while (!piece->must_leave() && must_wait(*piece)) co_await changed_.wait();
   take(*piece, copies);
   Result<> installed;
@@ -209,8 +229,11 @@ Task<> Streamer::stream(std::list<Piece>::iterator piece) {
   memory_.wake(piece->span);
 
   while (!piece->must_leave()) co_await retired_.wait();
-  if (!piece->pages.empty()) co_await leave(*piece);
+  std::vector<PageNo> changed;
+  if (!piece->pages.empty()) changed = co_await leave(*piece);
   pieces_.erase(piece);
+  fit_window();
+  on_left_(changed);
 }
 
 // The pages are still absent, so that the guest never waits for these reads. So they may also
@@ -222,12 +245,20 @@ Task<std::vector<PageCopy>> Streamer::read(const Piece& piece) {
   }
   if (copies.empty()) co_return copies;
   co_await workers_.offload([&] {
-    for (PageCopy& copy : copies) copy = reader_.locate(copy.page);
-    reader_.read_here(copies, [] {});
+    read_locally(copies);
+    // A record may have just moved. An ordinary fault would find it too, but keep its frame.
+    for (PageCopy& copy : copies) {
+      if (!copy.contents && copy.tier != Tier::pool) read_locally({&copy, 1});
+    }
   });
   if (std::ranges::count(copies, Tier::pool, &PageCopy::tier) > 0)
     co_await read_from_pool(piece, copies);
   co_return copies;
+}
+
+void Streamer::read_locally(std::span<PageCopy> copies) const {
+  for (PageCopy& copy : copies) copy = reader_.locate(copy.page);
+  reader_.read_here(copies, [] {});
 }
 
 // One piece at a time, or other guests' faults would queue behind thousands of reads.
@@ -248,8 +279,7 @@ Task<> Streamer::read_from_pool(const Piece& piece, std::span<PageCopy> copies) 
 
 bool Streamer::must_wait(const Piece& piece) const {
   return (piece.is_held_back && !piece.batch->is_reached) ||
-         (is_writing_ && frames_.vacant() < 0) ||
-         installed_ + piece.pages.size() > max_pages(frames_.pages());
+         installed_ + piece.pages.size() > frames_.window();
 }
 
 // It leaves the pages, and the copies, that are still absent and as they were read.
@@ -258,9 +288,10 @@ void Streamer::take(Piece& piece, std::vector<PageCopy>& copies) {
     return !copy.contents || frames_.state(copy.page) != PageState::absent ||
            !memory_.is_saved(copy.page) || !is_expected(memory_, copy.page, copy.version);
   });
-  std::erase_if(piece.pages, [&](PageNo page) {
+  in_pieces_ -= std::erase_if(piece.pages, [&](PageNo page) {
     const bool is_known =
         !memory_.is_saved(page) || std::ranges::binary_search(copies, page, {}, &PageCopy::page);
+    if (!is_known) piece.unread.push_back(page);
     return piece.must_leave() || !is_known || !frames_.try_begin_streaming(page);
   });
   piece.phase = Piece::Phase::installing;
@@ -289,7 +320,8 @@ Result<> Streamer::install(const Piece& piece, std::span<const PageCopy> copies)
   return {};
 }
 
-Task<> Streamer::leave(Piece& piece) {
+// It returns the pages that are resident now, or were opened beside saved ones.
+Task<std::vector<PageNo>> Streamer::leave(Piece& piece) {
   piece.phase = Piece::Phase::leaving;
   // The evictor would take a cold page that is still mapped for one that the guest is using.
   if (!hot_.empty() &&
@@ -306,15 +338,20 @@ Task<> Streamer::leave(Piece& piece) {
     for (const PageRange run : runs_of(staying)) memory_.unprotect(run);
   });
   installed_ -= piece.pages.size();
+  in_pieces_ -= piece.pages.size();
   // Zeros come in long stretches, which are cheaper to protect than to compare.
   if (piece.open.size() == tuning::kMaxStreamPiecePages && staying.empty()) is_writing_ = false;
-  piece.open.clear();
+  const std::vector<PageNo> open = std::exchange(piece.open, {});
   for (const PageNo page : std::exchange(piece.pages, {})) {
     if (!std::ranges::binary_search(staying, page)) frames_.end_streaming(page);
   }
-  if (!staying.empty()) make_resident(staying);
+  make_resident(staying);
   memory_.wake(piece.span);
   changed_.notify();
+  if (!piece.has_saved_pages) co_return staying;
+  std::vector<PageNo> changed;
+  std::ranges::set_union(staying, open, std::back_inserter(changed));
+  co_return changed;
 }
 
 // On a worker. The others are zeros, and protected.
@@ -337,8 +374,6 @@ void Streamer::make_resident(std::span<const PageNo> pages) {
     if (!is_hot(hot_, page)) frames_.resident_set().mark_cold(page);
   }
   streamed_pages_ -= pages.size();
-  kept_lately_ += pages.size();
-  on_resident_(pages);
 }
 
 }  // namespace tierswap

@@ -4,8 +4,11 @@
 //
 // Absent pages are installed just ahead of the hypervisor and discarded behind it, in batches that
 // grow as in the kernel's readahead. The first page of a batch is held back, so that its fault
-// tells when to start the next. A streamed page takes no frame, and its heat and stored copy stay
-// as they were.
+// tells when to start the next. A streamed page's heat and stored copy stay as they were.
+//
+// Streamed pages take turns in a window of the guest's own frames, so the guest stays within its
+// limit. Batches grow only as far as frames can be had, so a guest can still leave a host on which
+// nothing can be evicted.
 //
 // The guest sees those pages too. So a page is protected from the instant that it is installed,
 // until a store *opens* it, which clears its saved bit. An open page is discarded only if it is all
@@ -17,20 +20,18 @@
 #include <functional>
 #include <list>
 
+#include "host/pager/evictor.h"
 #include "host/pager/inbox.h"
 
 namespace tierswap {
 
 class Streamer final : public GuestMemory::Observer {
  public:
-  // `others` gets the faults that are not bulk. `on_resident` is called with each group of pages
-  // that have become resident, which may put the guest above its limit.
+  // `others` gets the faults that are not bulk. `on_left` is called when pages have left the
+  // window, with those that have become resident or have lost their saved bit.
   Streamer(Loop& loop, WorkerScope& workers, GuestMemory& memory, const MemoryBackend& backend,
-           Frames& frames, Inbox& inbox, Observer& others,
-           std::function<void(std::span<const PageNo>)> on_resident);
-
-  // The most pages that it has installed at once, for a guest of that size.
-  static uint32_t max_pages(uint32_t guest_pages);
+           Frames& frames, const Evictor& evictor, Inbox& inbox, Observer& others,
+           std::function<void(std::span<const PageNo>)> on_left);
 
   void on_faults(std::span<const Fault> faults, Callback prepare) override;
 
@@ -53,13 +54,14 @@ class Streamer final : public GuestMemory::Observer {
   };
   // One worker's part of a batch.
   struct Piece {
-    enum class Phase : uint8_t { reading, installing, shown, leaving };
+    enum class Phase : uint8_t { reading, waiting, installing, shown, leaving };
 
     bool must_leave() const { return is_dismissed || batch->is_retired; }
 
     std::shared_ptr<Batch> batch;
     PageRange span;
-    std::vector<PageNo> pages;  // In order. After the reading, exactly those that it streams.
+    std::vector<PageNo> pages;   // In order. After the waiting, exactly those that it streams.
+    std::vector<PageNo> unread;  // Left to an ordinary fault, which waits or finds out why.
     bool is_held_back = false;
     Phase phase = Phase::reading;
     bool has_saved_pages = false;
@@ -70,6 +72,9 @@ class Streamer final : public GuestMemory::Observer {
   Piece& piece_with(PageNo streamed);
   bool try_serve_bulk(const Fault& fault);
   void on_store(Piece& piece, const Fault& fault);
+  uint32_t max_window() const;
+  uint32_t max_batch() const;
+  void fit_window();
   std::shared_ptr<Batch> begin_batch(PageNo first, uint32_t size);
   void reach(Batch& batch);
   void retire_oldest();
@@ -77,11 +82,12 @@ class Streamer final : public GuestMemory::Observer {
 
   Task<> stream(std::list<Piece>::iterator piece);
   Task<std::vector<PageCopy>> read(const Piece& piece);
+  void read_locally(std::span<PageCopy> copies) const;
   Task<> read_from_pool(const Piece& piece, std::span<PageCopy> copies);
   bool must_wait(const Piece& piece) const;
   void take(Piece& piece, std::vector<PageCopy>& copies);
   Result<> install(const Piece& piece, std::span<const PageCopy> copies) const;
-  Task<> leave(Piece& piece);
+  Task<std::vector<PageNo>> leave(Piece& piece);
   std::vector<PageNo> find_written(std::span<const PageNo> open) const;
   void make_resident(std::span<const PageNo> pages);
 
@@ -91,18 +97,21 @@ class Streamer final : public GuestMemory::Observer {
   DirectReader& reader_;
   SwapCache& cache_;
   Frames& frames_;
+  const Evictor& evictor_;
   Inbox& inbox_;
   Observer& others_;
-  std::function<void(std::span<const PageNo>)> on_resident_;
+  std::function<void(std::span<const PageNo>)> on_left_;
 
   std::deque<std::shared_ptr<Batch>> batches_;  // Those that are not retired, oldest first.
   std::list<Piece> pieces_;
-  uint32_t installed_ = 0;
+  uint32_t in_pieces_ = 0;  // Their pages.
+  uint32_t installed_ = 0;  // Never more than the window.
+  // The most frames that have been vacant or in the window since the hypervisor last stood still.
+  int64_t supply_ = 0;
   bool is_writing_ = false;  // The hypervisor seems to be loading the guest.
   bool is_reading_pool_ = false;
   Time last_fault_;
   uint64_t streamed_pages_ = 0;
-  uint64_t kept_lately_ = 0;
   Bytes hot_;
   Signal changed_;
   Signal retired_;

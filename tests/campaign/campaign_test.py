@@ -164,6 +164,7 @@ class DoctoredHistories(unittest.TestCase):
     def test_guests(self):
         stopped = guest(code=1, said=["page 7 is lost"])
         self.assertEqual(self.broken(events=[guest(said=["WRONG page 1"]), loss(6)]), "P53")
+        self.assertEqual(self.broken(events=[guest(said=["REPINNED", "checked"])]), "P74")
         self.assertEqual(self.broken(events=[stopped, loss(6)]), "")
         for damaged in "host/0", None:
             self.assertEqual(self.broken(events=[stopped, loss(6, damaged, pages=14)]), "P55")

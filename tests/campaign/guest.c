@@ -11,6 +11,7 @@
 #define _GNU_SOURCE
 #include <poll.h>
 #include <pthread.h>
+#include <sched.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -89,13 +90,23 @@ static void rest_now_and_then(uint64_t* state) {
   if (draw(state) % 32 == 0 && !storming) usleep(draw(state) % 100 ? 60000 : 1000000);
 }
 
+// The daemon may bind a thread to one core, but must undo that even if it is killed meanwhile.
+static void check_cores(const cpu_set_t* own) {
+  cpu_set_t found;
+  for (int tries = 0; tries < 180; ++tries, usleep(100000)) {
+    if (sched_getaffinity(0, sizeof found, &found) == 0 && CPU_EQUAL(&found, own)) return;
+  }
+  puts("REPINNED");
+}
+
 static uint64_t own_page(uint64_t thread, uint64_t index) { return kSharedPages + index * threads + thread; }
 
 static void* work(void* argument) {
   const uint64_t me = (uint64_t)argument, mine = (first_loaded_page - kSharedPages) / threads, my_word = me * 32;
   uint64_t state = seed * 16 + me, counts[kSharedPages] = {0}, clock = 0, at = 0, hot = 0;
   int ends[2];
-  if (pipe(ends) != 0) _exit(4);
+  cpu_set_t cores;
+  if (pipe(ends) != 0 || sched_getaffinity(0, sizeof cores, &cores) != 0) _exit(4);
   for (uint64_t i = 0; i < mine; ++i, ++steps[me]) {
     check(own_page(me, i));
     store(own_page(me, i), ++clock);
@@ -122,6 +133,7 @@ static void* work(void* argument) {
   }
   for (uint64_t i = 0; i < mine; ++i, ++steps[me]) check(own_page(me, i));
   for (uint64_t i = 0; i < kSharedPages; ++i) expect(i, my_word, ram[i * kWords + my_word], counts[i]);
+  check_cores(&cores);
   return NULL;
 }
 

@@ -214,6 +214,8 @@ class Verdict:
             who = f"the guest of {vm} [{guest['t']:.1f}, {ended:.1f}]"
             losses = [loss for loss in self.losses(vm) if loss["t"] < ended and loss.get("until", loss["t"]) > guest["t"] - 1]
             self.checked["pages checked by guests"] += guest["steps"]
+            if "REPINNED" in guest["said"]:
+                self.complain("P74", f"{who} has a thread that stays bound to other cores than its own")
             if any("WRONG" in line for line in guest["said"]):
                 self.complain("P53", f"{who}: {said}")
             elif guest["code"] not in (0, None) and not guest["killed"]:

@@ -29,7 +29,7 @@ def unpage(c, rng: Random, host: Node) -> bool:
         command.join()
         if not (unpaged := results[0]["code"] == 0 and guest.running()):
             guest.ask_to_end()
-            c.cluster.reached("unpagings that failed")
+            c.cluster.reached("unpagings that failed, or whose guest had ended")
         else:
             with host.paused():
                 guest.ask_to_end()

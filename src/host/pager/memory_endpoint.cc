@@ -1,6 +1,7 @@
 #include "host/pager/memory_endpoint.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
@@ -17,6 +18,11 @@
 
 namespace tierswap {
 namespace {
+
+bool is_hung_up(const Fd& socket) {
+  pollfd state{.fd = socket.get()};
+  return ::poll(&state, 1, 0) > 0;
+}
 
 bool concerns_guest(const pb::VmLimits& changes) {
   return changes.resident_bytes() != 0 || changes.minimum_bytes() != 0 ||
@@ -262,6 +268,9 @@ class Endpoint final : public MemoryEndpoint {
   Task<bool> wait_until_unattached() {
     const Time deadline = loop_.now() + tuning::kGuestHandOverTimeout;
     while (guest_ != nullptr && loop_.now() < deadline) co_await changed_.wait(deadline);
+    // A loop that has stood still may not have seen the hang-up yet. To refuse the same guest's
+    // next connection would end that guest.
+    while (guest_ != nullptr && is_hung_up(guest_->socket)) co_await changed_.wait();
     while (changing_limits_) co_await changed_.wait();
     co_return guest_ == nullptr;
   }

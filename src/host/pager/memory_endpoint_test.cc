@@ -30,6 +30,21 @@ TEST_F(MemoryEndpointTest, OneGuestAtATimeEvenBetweenDaemons) {
   EXPECT_TRUE(failed_with(try_attach(), Code::conflict));
 }
 
+// A refusal would end the guest.
+TEST_F(MemoryEndpointTest, AGuestAttachesAgainThoughTheDaemonIsLateToNoticeTheHangUp) {
+  RawGuest guest(kPages);
+  ASSERT_TRUE(guest.attach(socket_));
+  const Fd former = std::move(guest.socket);
+  in_daemon([&] {
+    loop_.at(loop_.now() + tuning::kGuestHandOverTimeout / 2, [&] {
+      ::shutdown(former.get(), SHUT_RDWR);
+      std::this_thread::sleep_for(2 * tuning::kGuestHandOverTimeout);
+    });
+  });
+  const Result<attach::Notice> again = guest.attach(socket_);
+  EXPECT_TRUE(again) << again.error().message;
+}
+
 TEST_F(MemoryEndpointTest, ANewGuestNeverSeesItsPredecessorsPages) {
   attach();
   fill({0, kPages}, 100);

@@ -157,7 +157,8 @@ def one_kind(rig):
 
 def set_limit(rig, name: str, pages: int) -> None:
     began = time.time()
-    rig.expect(rig.command("vm", "set", name, f"--resident={pages * PAGE}", "--no-wait").returncode == 0, f"{pages} pages were refused")
+    done = rig.command("vm", "set", name, f"--resident={pages * PAGE >> 10}KiB", "--no-wait")
+    rig.expect(done.returncode == 0, f"{pages} pages were refused: {done.stderr}")
     rig.log.note("limit", vm=name, pages=pages, began=began)
 
 

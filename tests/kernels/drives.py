@@ -105,6 +105,7 @@ class Nodes(DriveTest):
         self.assertIn("set `nvm_device` again", self.refusal("host/0", nvm_device=""))
         self.cluster.node("host/0").configure(nvm_device=VOLUME)
         self.cluster.restart("host/0")
+        self.cluster.wait_healthy()
         self.check()
 
     def test_a_pool_node_starts_on_a_blank_stripe_and_grows(self) -> None:

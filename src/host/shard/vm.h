@@ -116,7 +116,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   // Only a memory guest's claim shows that the disk has all of its swap-outs. A reboot takes that
   // claim, and a damaged last commit then passes for torn. So a former guest's pages are not
   // read until one is accepted.
-  std::atomic<bool> awaits_guest_ = state_.guest.id != 0;
+  std::atomic<bool> awaits_guest_ = state_.spec.is_memory() && state_.guest.id != 0;
   Signal guest_accepted_{loop_};
   uint32_t pool_reads_ = 0;
   Signal pool_read_ended_{loop_};

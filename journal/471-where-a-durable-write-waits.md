@@ -37,3 +37,4 @@ After 20 ms of rest, a write first has each pool node sync an empty commit. With
 It made a simulated test of overload finish 921 writes where 950 are required. We did not find out why, so it was left out.
 
 What remains is to remove hand-overs: a witness that receives, syncs and answers on one thread, and no signature for each commit.
+[Journal 461](461-writes-under-the-ledger.md) goes on from there.

@@ -220,7 +220,9 @@ class OneScreen(OperatorTest):
     def test_four_hundred_hosts_that_hang(self):
         keys = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="tierswap-")))
         mute = "{}:{}".format(*self.enterContext(socket.create_server(("127.0.0.1", 0))).getsockname())
-        tierswap("init", "--dir", keys, "--etcd", mute, "--pool-nodes", ",".join([mute] * 8), "--hosts", ",".join([mute] * 400))
+        machines = [f"machine{number}" for number in range(400)]
+        tierswap("init", "--dir", keys, "--etcd", mute, "--pool-nodes", ",".join(machines[:8]), "--hosts", ",".join(machines))
+        (keys / "admin.toml").write_text(re.sub(r"machine\d+:\d+", mute, (keys / "admin.toml").read_text()))
         screen = tierswap("status", "--cluster", keys).stdout
         self.assertLess(len(screen.splitlines()), 24)
         self.assertRegex(screen, r"(?s)^UNHEALTHY.*HOST_DOWN.*and 397 more.*0 of 400 hosts")

@@ -149,7 +149,7 @@ class NewFolder(unittest.TestCase):
         add = "pool", "add", "--machine=10.0.0.9", "--cluster", self.folder
         self.assertIn("pool/999 joins", tierswap(*add).stderr)
         before = admin.read_text()
-        self.assertIn("1000 pool nodes in its life", tierswap(*add, check=False).stderr)
+        self.assertIn("1000 pool nodes in its life", tierswap(*add[:2], "--machine=10.0.0.10", *add[3:], check=False).stderr)
         self.assertEqual(admin.read_text(), before)
         tierswap("host", *add[1:])
 

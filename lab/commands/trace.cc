@@ -34,18 +34,18 @@ void define_record(CLI::App& parent) {
   command.add_option("-o,--output", options->name, "Writes NAME.csv.zst and NAME.pages.zst")
       ->capture_default_str();
   command.add_option("--window", options->window, "Leaves out repeats within this many accesses")
-      ->check(CLI::PositiveNumber)
+      ->check(above_zero())
       ->capture_default_str();
   command
       .add_option("--instructions-per-us", options->instructions_per_us,
                   "The program's native speed, which turns instructions into time")
-      ->check(CLI::PositiveNumber)
+      ->check(above_zero())
       ->capture_default_str();
   auto* excerpt =
       command.add_option("--begin-when", options->begin_when,
                          "For a server: keeps only an excerpt, from when this file appears");
   command.add_option("--accesses", options->accesses, "Ends the excerpt, and the program")
-      ->check(CLI::PositiveNumber)
+      ->check(above_zero())
       ->needs(excerpt)
       ->capture_default_str();
   command.add_option("--note", options->notes, "Adds a comment to the trace's header")

@@ -5,6 +5,7 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <csignal>
 
 #include "base/size.h"
@@ -44,11 +45,19 @@ std::string check_signed_decimal(const std::string& text) {
   return check_decimal(text.starts_with('-') ? text.substr(1) : text);
 }
 
+// "nan" passes every comparison with a bound.
+std::string check_finite(const std::string& text) {
+  return std::isfinite(std::strtod(text.c_str(), nullptr))
+             ? ""
+             : fmt::format("'{}' is not a number", text);
+}
+
 // CLI11 takes "" for 0 and "010" for 8, and a command would act on a node that it did not name.
 void demand_decimals(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     if (option->get_type_name().starts_with("UINT")) option->check(check_decimal);
     if (option->get_type_name().starts_with("INT")) option->check(check_signed_decimal);
+    if (option->get_type_name().starts_with("FLOAT")) option->check(check_finite);
   }
   for (CLI::App* each : command.get_subcommands({})) demand_decimals(*each);
 }
@@ -113,6 +122,23 @@ CLI::Option* add_memory_option(CLI::App& command, const std::string& name, uint6
     const Result<uint64_t> size = parse_memory_size(text);
     return size ? "" : size.error().message;
   });
+}
+
+// CLI::PositiveNumber would print the largest double, with all its 309 digits.
+CLI::Validator above_zero() {
+  const auto check = [](const std::string& text) -> std::string {
+    return std::strtod(text.c_str(), nullptr) > 0 ? "" : "must be a number above zero";
+  };
+  return {check, ""};
+}
+
+CLI::Validator or_name_of(const std::string& role) {
+  const auto strip = [role](std::string& text) {
+    if (text.starts_with(role + "/")) text.erase(role.size(), 1);
+    if (text.starts_with(role)) text.erase(0, role.size());
+    return std::string();
+  };
+  return {strip, ""};
 }
 
 void add_cluster_option(CLI::App& command, std::string& directory) {

@@ -50,6 +50,11 @@ void add_number_option(CLI::App& command, const std::string& name, Number& numbe
       ->capture_default_str();
 }
 
+CLI::Validator above_zero();
+
+// A transform for a node's number, which may then be given as its name: "host/3" or "host3".
+CLI::Validator or_name_of(const std::string& role);
+
 // The option "--cluster DIR". By default it is the folder of this machine's own node.
 void add_cluster_option(CLI::App& command, std::string& directory);
 

@@ -2,9 +2,41 @@
 
 #include <fmt/core.h>
 
+#include <regex>
+
 #include "base/address.h"
+#include "daemon/settings_table.h"
 
 namespace tierswap {
+
+// The paths are taken as they are written, since a relative one is meant for the node's machine.
+MachineFolders folders_of_cluster(const ClusterFolder& cluster, const Role& role) {
+  MachineFolders folders;
+  for (const Role* first : {&role, &kHostRole, &kPoolRole}) {
+    const Result<toml::table> config = parse_toml(cluster.config_file(*first, 0));
+    if (!config) continue;
+    for (const auto& [key, folder] :
+         {std::pair{"data", &folders.data}, {"runtime", &folders.runtime}}) {
+      const std::filesystem::path own = (*config)[key].value_or("");
+      if (own.filename().string().starts_with(first->command)) *folder = own.parent_path();
+    }
+    break;
+  }
+  return folders;
+}
+
+Result<> check_machine(const std::string& machine) {
+  constexpr size_t kLongestName = 253;
+  static const std::regex kName(R"([\w.-]*[a-z][\w.-]*)", std::regex::icase);
+  const std::string host =
+      parse_address(address_on(machine, kHostRole, 0)).value_or(Address{}).host;
+  if (is_ip(host.substr(0, host.find('%'))) ||
+      (host.size() <= kLongestName && std::regex_match(host, kName)))
+    return {};
+  return fail(
+      Code::invalid,
+      fmt::format("'{}' is not a machine's name or IP address, with or without a port", machine));
+}
 
 std::string address_on(const std::string& machine, const Role& role, int port_offset) {
   const Address address = parse_address(machine).value_or(Address{machine, role.default_port});

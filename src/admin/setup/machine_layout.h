@@ -14,6 +14,11 @@ struct MachineFolders {
   std::filesystem::path runtime = "/run/tierswap";
 };
 
+// Those that the cluster's first node of this role has, or else its first of another role.
+MachineFolders folders_of_cluster(const ClusterFolder& cluster, const Role& role);
+
+Result<> check_machine(const std::string& machine);
+
 // The machine's address, with its port (or else the role's default) plus `port_offset`.
 std::string address_on(const std::string& machine, const Role& role, int port_offset);
 

@@ -9,11 +9,14 @@ namespace {
 
 constexpr uint16_t kEtcdDefaultClientPort = 2379;
 
+std::string trimmed(const std::string& text) { return CLI::detail::trim_copy(text); }
+
 void add_external_etcd_options(CLI::App& command, InitOptions& options, CLI::Option* supervised) {
   const char* group = "To use an etcd that you already run";
   CLI::Option* endpoints =
       command.add_option("--external-etcd", options.external_etcd, "Its members' client endpoints")
           ->delimiter(',')
+          ->transform(trimmed)
           ->type_name("MACHINE[:PORT],...")
           ->group(group)
           ->excludes(supervised);
@@ -36,7 +39,19 @@ Result<std::string> etcd_address(std::string endpoint) {
                             "https://MACHINE:PORT",
                             endpoint));
   }
+  if (const Result<> valid = check_machine(endpoint); !valid) return fail(valid);
   return address_on(endpoint, Role{.default_port = kEtcdDefaultClientPort}, 0);
+}
+
+Result<> check_machines(const std::vector<std::string>& machines, const Role& role) {
+  std::set<std::string> addresses;
+  for (const std::string& machine : machines) {
+    if (Result<> valid = check_machine(machine); !valid) return valid;
+    if (addresses.insert(address_on(machine, role, 0)).second) continue;
+    return fail(Code::invalid, fmt::format("{} is named twice as a machine for tierswap-{}",
+                                           machine, role.command));
+  }
+  return {};
 }
 
 Result<> add_etcd(ClusterDraft& draft, const InitOptions& options) {
@@ -74,7 +89,10 @@ void add_init_options(CLI::App& command, InitOptions& options) {
       ->required();
   const auto add_machines = [&](const char* name, std::vector<std::string>& list,
                                 const char* help) {
-    return command.add_option(name, list, help)->delimiter(',')->type_name("MACHINE[:PORT],...");
+    return command.add_option(name, list, help)
+        ->delimiter(',')
+        ->transform(trimmed)
+        ->type_name("MACHINE[:PORT],...");
   };
   CLI::Option* supervised =
       add_machines("--etcd", options.machines.etcd, "Where tierswap is to run etcd's members");
@@ -93,6 +111,10 @@ Result<> init_cluster(const InitOptions& options, const ClusterPlan& plan) {
   if (options.machines.pool_nodes.size() == 1) {
     return fail(Code::invalid, "the pool keeps two copies of everything; name two nodes or more");
   }
+  Result<> valid = check_machines(options.machines.etcd, kEtcdRole);
+  if (valid) valid = check_machines(options.machines.pool_nodes, kPoolRole);
+  if (valid) valid = check_machines(options.machines.hosts, kHostRole);
+  if (!valid) return valid;
   const std::string cluster = new_cluster_name("tierswap");
   ClusterDraft draft = ClusterDraft::create(folder, cluster);
   if (Result<> added = add_etcd(draft, options); !added) return added;

@@ -12,6 +12,7 @@ namespace fs = std::filesystem;
 
 // A Unix socket's path has at most 107 bytes, and must leave room for the socket's own name.
 constexpr size_t kMaxSocketFolderLength = 50;
+constexpr const char* kNameStem = "local";
 
 // Paths are relative to config/NODE/, so the cluster's folder may be moved.
 void place(NodeConfig& config, const Role& role, const std::string& ip, PortAllocator& ports) {
@@ -65,6 +66,8 @@ Result<> read_nodes(const fs::path& directory, const Role& role, std::vector<Loc
 
 }  // namespace
 
+bool is_local_cluster(const AdminConfig& admin) { return admin.cluster.starts_with(kNameStem); }
+
 void place_locally(StorageConfig& config, const Role& role, const std::string& ip,
                    PortAllocator& ports) {
   place(config, role, ip, ports);
@@ -78,7 +81,7 @@ Result<> create_local_configs(const fs::path& directory, const ClusterPlan& plan
     return fail(Code::invalid,
                 "the pool keeps two copies of everything; give it two nodes or more, or none");
   }
-  const std::string cluster = new_cluster_name("local");
+  const std::string cluster = new_cluster_name(kNameStem);
   ClusterDraft draft = ClusterDraft::create(ClusterFolder(directory), cluster);
   add_etcd_members(draft, plan_local_etcd(plan, ports));
   for (uint32_t id = 0; id < plan.pool_nodes; ++id) {

@@ -12,7 +12,7 @@ namespace {
 struct Options {
   std::string cluster;
   std::string machine;
-  MachineFolders folders;
+  MachineFolders folders{.data = {}, .runtime = {}};  // Empty: as the cluster has it.
   uint64_t nvm = 0;
   uint64_t dram = 0;
 };
@@ -44,6 +44,37 @@ void tell_etcd_of_new_host(const AdminConfig& admin, uint32_t id) {
   if (etcd) std::ignore = loop.run(Registry(**etcd).put_new_host(id));
 }
 
+Result<> place(StorageConfig& node, const Role& role, const ClusterFolder& folder,
+               const AdminConfig& admin, const Options& options) {
+  if (options.machine.empty()) {
+    if (!is_local_cluster(admin))
+      return fail(Code::invalid, "say where the node is to run, with --machine");
+    PortAllocator ports;
+    place_locally(node, role, "127.0.0.1", ports);
+    return {};
+  }
+  if (Result<> valid = check_machine(options.machine); !valid) return valid;
+  MachineFolders folders =
+      is_local_cluster(admin) ? MachineFolders() : folders_of_cluster(folder, role);
+  if (!options.folders.data.empty()) folders.data = options.folders.data;
+  if (!options.folders.runtime.empty()) folders.runtime = options.folders.runtime;
+  place_on_machine(node, role, options.machine, folders);
+  return {};
+}
+
+// A command that is repeated would add a node that can never start, and new hosts wait for such.
+Result<> check_address_is_free(const StorageConfig& node, const Role& role,
+                               const AdminConfig& admin) {
+  const auto& addresses = role.name == kHostRole.name ? admin.hosts : admin.pool_nodes;
+  const auto taken = std::ranges::find(addresses, node.address());
+  if (taken == addresses.end()) return {};
+  return fail(
+      Code::conflict,
+      fmt::format("{0}/{1} is already at {2}. Start that node there, if need be on an empty "
+                  "disk, or first retire it with `tierswap {0} rm {1}`",
+                  role.name, taken - addresses.begin(), *taken));
+}
+
 Result<> add(const Role& role, auto next_node, const Options& options) {
   const ClusterFolder folder(options.cluster);
   const Result<Fd> locked = folder.lock();
@@ -52,12 +83,8 @@ Result<> add(const Role& role, auto next_node, const Options& options) {
   if (!admin) return fail(admin);
   auto node = next_node(folder, *admin, options);
   if (options.nvm > 0) node.nvm = options.nvm;
-  PortAllocator ports;
-  if (options.machine.empty()) {
-    place_locally(node, role, "127.0.0.1", ports);
-  } else {
-    place_on_machine(node, role, options.machine, options.folders);
-  }
+  if (Result<> placed = place(node, role, folder, *admin, options); !placed) return placed;
+  if (Result<> free = check_address_is_free(node, role, *admin); !free) return free;
   Result<ClusterDraft> draft = ClusterDraft::open(folder);
   if (!draft) return fail(draft);
   draft->add(node);

@@ -57,7 +57,9 @@ CLI::App& define_host_drain(CLI::App& host) {
       host, "drain", "Admit no more VMs to a host, and list those that are left to move",
       "tierswap host drain 3 --cluster ./cluster");
   const auto options = std::make_shared<Options>();
-  command.add_option("N", options->host, "The N of host/N")->required();
+  command.add_option("N", options->host, "The N of host/N")
+      ->transform(or_name_of("host"))
+      ->required();
   add_cluster_option(command, options->cluster);
   command.add_flag("--cancel", options->cancel, "Admit VMs again");
   command.add_flag("--json", options->json, "Print the VMs that are left as JSON");

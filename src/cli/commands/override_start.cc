@@ -36,7 +36,9 @@ void define(CLI::App& host, pb::Remedy remedy, const std::string& summary) {
       add_command(host, verb, summary, fmt::format("tierswap host {} 3 --cluster ./cluster", verb));
   const auto options = std::make_shared<Options>();
   command.group("Subcommands");
-  command.add_option("N", options->host, "The N of host/N")->required();
+  command.add_option("N", options->host, "The N of host/N")
+      ->transform(or_name_of("host"))
+      ->required();
   add_cluster_option(command, options->cluster);
   command.add_flag("--force", options->force, "Go ahead; without this, only say what is at stake");
   on_run(command, [remedy, options] { return override_start(remedy, *options); });

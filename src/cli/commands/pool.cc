@@ -36,7 +36,9 @@ const Command kPool([](CLI::App& program) {
   CLI::App& draining =
       add_command(pool, "drain", "Empty a pool node, so that it can leave for good",
                   "tierswap pool drain 3 --cluster ./cluster");
-  draining.add_option("N", options->node, "The N of pool/N")->required();
+  draining.add_option("N", options->node, "The N of pool/N")
+      ->transform(or_name_of("pool"))
+      ->required();
   draining.add_flag("--force", options->force,
                     "Although the other nodes lack room for what is reserved");
   add_cluster_option(draining, options->cluster);

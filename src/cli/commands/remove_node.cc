@@ -30,7 +30,9 @@ Result<> remove(const Role& role, Remover remover, const Options& options) {
 CLI::App& define_rm(CLI::App& command, const Role& role, Remover remover,
                     const std::string& force_help) {
   const auto options = std::make_shared<Options>();
-  command.add_option("N", options->id, fmt::format("The N of {}/N", role.name))->required();
+  command.add_option("N", options->id, fmt::format("The N of {}/N", role.name))
+      ->transform(or_name_of(role.name))
+      ->required();
   add_cluster_option(command, options->cluster);
   command.add_flag("--force", options->force, force_help);
   on_run(command, [&role, remover, options] { return remove(role, remover, *options); });

@@ -28,7 +28,9 @@ CLI::App& define_host_set(CLI::App& host) {
   CLI::App& command = add_command(host, "set", "Cap the memory of a running host's guests",
                                   "tierswap host set 3 --memory-cap 280GiB --cluster ./cluster");
   const auto options = std::make_shared<Options>();
-  command.add_option("N", options->host, "The N of host/N")->required();
+  command.add_option("N", options->host, "The N of host/N")
+      ->transform(or_name_of("host"))
+      ->required();
   add_cluster_option(command, options->cluster);
   add_memory_option(
       command, "--memory-cap", options->cap_bytes,

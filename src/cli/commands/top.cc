@@ -118,7 +118,7 @@ const Command kTop([](CLI::App& program) {
   const auto options = std::make_shared<Options>();
   add_cluster_option(command, options->cluster);
   command.add_option("--interval", options->interval_s, "Seconds between screens")
-      ->check(CLI::PositiveNumber)
+      ->check(above_zero())
       ->capture_default_str();
   command.add_option("--count", options->count, "Stop after this many screens");
   on_run(command, [options] { return top(*options); });

@@ -24,8 +24,8 @@ std::optional<pb::VmStatus> vm_in(const pb::HostStatus& host, uint64_t id) {
 
 }  // namespace
 
-Result<> unpage_vm(Admin& admin, const std::string& name) {
-  const Result<pb::VmSpec> spec = admin.find_vm(name, 0);
+Result<> unpage_vm(Admin& admin, const std::string& name, uint64_t id) {
+  const Result<pb::VmSpec> spec = admin.find_vm(name, id);
   if (!spec) return fail(spec);
   pb::VmLimits order;
   order.set_name(name);

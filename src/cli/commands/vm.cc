@@ -145,6 +145,8 @@ Result<> describe(Admin& admin, const PlacedVm& vm, bool as_json) {
     fmt::print("swap rate  at most {}/s{}\n", format_size(rate),
                status.throttled_by() == pb::SWAP_RATE ? ", which delays it now" : "");
   }
+  if (status.throttled_by() == pb::WRITE_BUDGET)
+    fmt::print("delayed    by its host's write budget\n");
   if (status.resident_limit_bytes() == 0) return {};
   const pb::GuestMemoryStatus& memory = status.memory();
   fmt::print("resident   {} now, with a working set of {}\n", format_size(memory.held_bytes()),
@@ -223,8 +225,10 @@ const Command kVm([](CLI::App& program) {
 
   CLI::App& adding = add_verb("add", "Give a VM swap, and print its NBD URI",
                               "vm0 --host 0 --size 512MiB --quota 256MiB ", add);
-  adding.add_option("--host", options->host,
-                    "The N of the host/N that runs it; with a host's key, that host");
+  adding
+      .add_option("--host", options->host,
+                  "The N of the host/N that runs it; with a host's key, that host")
+      ->transform(or_name_of("host"));
   add_size_option(adding, "--size", options->vm.size_bytes, "Its swap disk, or its memory")
       ->required();
   add_size_option(adding, "--quota", options->vm.quota_bytes,
@@ -256,13 +260,15 @@ const Command kVm([](CLI::App& program) {
   setting
       .add_option("--weight", options->weight,
                   "What its stall counts for when guests compete for a loan; 1 is usual")
-      ->check(CLI::PositiveNumber);
+      ->check(above_zero());
   setting.add_flag("--no-wait", options->no_wait,
                    "Return before the host has shrunk to a lower --resident");
   add_id_option(setting, options->id);
 
-  add_verb("unpage", "Give a running guest all of its pages back, and stop paging it", "vm0 ",
-           [](Admin& admin, const Options& given) { return unpage_vm(admin, given.vm.name); });
+  CLI::App& unpaging = add_verb(
+      "unpage", "Give a running guest all of its pages back, and stop paging it", "vm0 ",
+      [](Admin& admin, const Options& given) { return unpage_vm(admin, given.vm.name, given.id); });
+  add_id_option(unpaging, options->id);
 
   CLI::App& removing =
       add_verb("rm", "Remove a VM, and all that it has swapped out", "vm0 ", remove);

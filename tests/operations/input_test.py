@@ -1,0 +1,78 @@
+"""Input as people type it works, or is refused with its cause and changes nothing."""
+
+import tempfile
+import tomllib
+import unittest
+from pathlib import Path
+from typing import Any
+
+from tests.harness.cluster import Cluster
+from tests.harness.processes import tierswap
+
+
+class Machines(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="tierswap-"))) / "cluster"
+
+    def init(self, **changes: str) -> Any:
+        options = {"etcd": "127.0.0.1", "pool_nodes": "127.0.0.1,127.0.0.2", "hosts": "127.0.1.1", **changes}
+        return tierswap("init", "--dir", self.folder, *(f"--{name.replace('_', '-')}={text}" for name, text in options.items()), check=False)
+
+    def add(self, role: str, *words: str) -> Any:
+        return tierswap(role, "add", "--cluster", self.folder, *words, check=False)
+
+    def admin(self) -> dict[str, Any]:
+        return tomllib.loads((self.folder / "admin.toml").read_text())
+
+    def test_a_list_may_have_spaces(self) -> None:
+        self.init(etcd="127.0.0.1, 127.0.0.2 , 127.0.0.3", hosts="rack-1.example, b_2:7500")
+        self.assertEqual(self.admin()["etcd"], [f"127.0.0.{n}:7420" for n in (1, 2, 3)])
+        self.assertEqual(self.admin()["hosts"], ["rack-1.example:7400", "b_2:7500"])
+
+    def test_what_is_no_machine_is_refused(self) -> None:
+        for machine in "https://127.0.0.9:2379", "root@a", "127.0.0.9/24", "127.0.0.256", "a:70000", "a:http", "a b", "a;b":
+            for option in "etcd", "pool_nodes", "hosts":
+                self.assertIn(f"'{machine}' is not a machine", self.init(**{option: f"127.0.0.1,{machine}"}).stderr)
+        self.assertFalse(self.folder.exists())
+
+    def test_two_nodes_cannot_have_one_address(self) -> None:
+        self.assertIn("named twice", self.init(hosts="127.0.1.1,127.0.1.1:7400").stderr)
+        self.assertEqual(self.init(hosts="127.0.1.1,127.0.1.1:7500").returncode, 0)
+
+    def test_a_node_that_could_never_start_is_not_added(self) -> None:
+        self.init()
+        before = self.admin()
+        self.assertIn("pool/1 is already at", self.add("pool", "--machine=127.0.0.2").stderr)
+        self.assertIn("host/0 is already at", self.add("host", "--machine=127.0.1.1").stderr)
+        self.assertIn("is not a machine", self.add("host", "--machine=ssh://a").stderr)
+        self.assertIn("with --machine", self.add("host").stderr)
+        self.assertEqual(self.admin(), before)
+
+    def test_an_added_node_keeps_its_files_where_the_first_ones_do(self) -> None:
+        self.init(data="/srv/swap", runtime="/run/swap")
+        for role, words, folders in [
+            ("pool", ["--machine=127.0.0.3"], ("/srv/swap/pool-node", "/run/swap/pool-node")),
+            ("pool", ["--machine=127.0.0.3:7500"], ("/srv/swap/pool-node-7500", "/run/swap/pool-node-7500")),
+            ("host", ["--machine=127.0.0.3", "--data=/var/lib/tierswap"], ("/var/lib/tierswap/host", "/run/swap/host")),
+        ]:
+            config = tomllib.loads(Path(self.add(role, *words).stdout.strip()).read_text())
+            self.assertEqual((config["data"], config["runtime"]), folders)
+
+
+class Arguments(unittest.TestCase):
+    def test_a_node_may_be_named_as_status_prints_it(self) -> None:
+        cluster = self.enterContext(Cluster(hosts=2, etcd_nodes=1))
+        cluster.add_vm("a", host="host/1")
+        self.assertEqual(cluster.vm("a")["host"], "host/1")
+        self.assertIn("host/1 admits no more", cluster.command("host", "drain", "host1").stderr)
+        self.assertIn("pool/2 is running", cluster.command("pool", "rm", "pool/2", check=False).stderr)
+        for name in "pool/0", "host", "host/", "host/00":
+            self.assertIn("is not a whole number", cluster.command("host", "drain", name, check=False).stderr)
+
+    def test_a_number_that_is_none_gets_a_short_refusal(self) -> None:
+        for words in ["vm", "set", "a", "--weight=0"], ["vm", "set", "a", "--weight=nan"], ["plan", "--overcommit=nan"]:
+            self.assertRegex(tierswap(*words, check=False).stderr, r"^--\w+: .{0,20}number.{0,20}\n")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -33,8 +33,9 @@ struct Reader {
   Result<> operator()(std::string* target) const { return plain(target, "text in quotes"); }
 
   Result<> operator()(uint64_t* target) const {
+    if (!node.is_string()) return plain(target, R"(a size, such as "64MiB")");
     const Result<uint64_t> size = parse_size(node.value_or(""));
-    if (!size) return plain(target, R"(a size, such as "64MiB")");
+    if (!size) return fail(Code::invalid, "a size, and " + size.error().message);
     *target = *size;
     return {};
   }

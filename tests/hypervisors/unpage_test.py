@@ -23,8 +23,10 @@ class UnpageTest(unittest.TestCase):
 
         cluster.command("host", "set", "0", "--memory-cap", "200MiB")
         self.assertNotEqual(cluster.command("vm", "unpage", "web", check=False).returncode, 0)
+        self.assertIn("so it stays paged", cluster.command("vm", "unpage", "web", check=False).stderr)
         self.assertEqual(cluster.vm("web")["resident_limit_bytes"], 96 * MIB)
         cluster.command("host", "set", "0", "--memory-cap", "0")
+        self.assertIn("is unchanged", cluster.command("vm", "unpage", "web", "--id", "1", check=False).stderr)
 
         guest.type("round")
         guest.expect("under way")

@@ -216,6 +216,13 @@ Task<Result<pb::Reply>> HostControl::set_vm(pb::VmLimits limits, pb::HostStatus 
   const pb::VmLimits changes = limits;
   if (limits.quota_bytes() == 0) limits.set_quota_bytes(found->spec().quota_bytes());
   const Result<> set = co_await shard_.set_vm(std::move(limits));
+  if (changes.unpage() && failed_with(set, Code::no_space)) {
+    co_return fail(Code::no_space,
+                   fmt::format("the {} of {} do not fit beside what {} has promised, so it stays "
+                               "paged; raise the host's cap or `memory`, or move other guests away",
+                               format_size(found->spec().size_bytes()), changes.name(),
+                               host_name(config_.id)));
+  }
   if (!set) co_return fail(set);
   GuestRecords(config_.socket_folder()).note_changes(changes);
   co_return pb::Reply();

@@ -160,11 +160,9 @@ class TlsNetwork final : public Network {
 
   Future<Connected> connect(const std::string& address, Traffic traffic) override {
     const Promise<Connected> promise;
-    auto answer = [promise, address, keys = keys_,
+    auto answer = [promise, keys = keys_,
                    threads = Threads{threads_.bulk}](Result<TlsStream> stream) mutable {
-      Connected connected = node_connection(std::move(stream), keys, threads);
-      if (!connected) connected.error().message.insert(0, "cannot reach " + address + ": ");
-      promise.set(std::move(connected));
+      promise.set(node_connection(std::move(stream), keys, threads));
     };
     dial(address, traffic, std::move(answer));
     return promise.future();

@@ -50,6 +50,15 @@ class RevertTest(PagedRamTest):
         expect_limits(self.cluster, "web@0", NAMED)
 
 
+class VariablesTest(PagedRamTest):
+    def test_a_misspelt_limit_is_refused_and_a_rate_may_name_its_unit(self) -> None:
+        self.libvirt.define("typo", 288, self.emulator, XML.replace("SWAP_RATE", "SWAPRATE"))
+        self.assertRegex(self.refusal_to_start("typo"), "TIERSWAP_SWAPRATE.*TIERSWAP_SWAP_RATE")
+        self.libvirt.define("web", 288, self.emulator, XML.replace("200MiB", "200MiB/s"))
+        self.libvirt.virsh("start", "--paused", "web")
+        expect_limits(self.cluster, "web@0", NAMED)
+
+
 class MovingLimitsTest(PagedRamTest):
     hosts = 2
 

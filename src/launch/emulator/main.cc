@@ -95,6 +95,10 @@ Result<std::string> page_ram(QemuCommand& command, const pb::VmLimits& limits,
 Result<> become_qemu(QemuCommand& command) {
   Result<std::vector<SwapDisk>> disks = command.swap_disks();
   if (!disks) return fail(disks);
+  // A guest that is already running must not be kept from moving, or from being restored.
+  if (command.monitor_socket() >= 0 && !command.is_incoming()) {
+    if (const Result<> known = check_variable_names(); !known) return known;
+  }
   const Result<pb::VmLimits> limits = limits_of_domain();
   if (!limits) return fail(limits);
   const fs::path folder = socket_folder(*disks);

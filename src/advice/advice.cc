@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "base/limits.h"
 #include "registry/names.h"
@@ -18,6 +19,12 @@ int64_t signed_size(uint64_t bytes) {
   return static_cast<int64_t>(std::min(bytes, 1024 * kMaxVmBytes));
 }
 
+// The VM of the guest whose hot-plugged DIMM this is, as "web@3" for "web.mem0@3".
+std::string owner_of_dimm(const std::string& vm) {
+  static const std::regex kDimm(R"(\.mem\d+@)");
+  return std::regex_replace(vm.substr(0, 2 * kMaxVmNameLength), kDimm, "@");
+}
+
 struct Guest {
   explicit Guest(const pb::VmStatus& vm)
       : name(vm.spec().name()),
@@ -32,8 +39,16 @@ struct Guest {
   }
 
   int64_t missing() const { return std::max<int64_t>(needed - held, 0); }
+  void add(const Guest& dimm) {
+    quota += dimm.quota;
+    entitled += dimm.entitled;
+    minimum += dimm.minimum;
+    held += dimm.held;
+    needed += dimm.needed;
+  }
 
   std::string name;
+  std::string moves_with = name;
   int64_t quota;
   int64_t entitled;
   int64_t minimum;
@@ -51,15 +66,30 @@ struct Host {
     entitled = signed_size(memory.entitled_bytes());
     promised = signed_size(memory.promised_bytes());
     needed = budget() - signed_size(memory.spare_bytes());
-    const auto& vms = status.shard().vms();
+    const auto& all = status.shard().vms();
     const bool stalls = mean_stall(status.shard()) > memory.stall_target() ||
-                        std::ranges::any_of(vms, is_thrashing);
-    for (const pb::VmStatus& vm : vms) {
+                        std::ranges::any_of(all, is_thrashing);
+    for (const pb::VmStatus& vm : all) {
       if (vm.resident_limit_bytes() == 0) continue;
-      const Guest& guest = guests.emplace_back(vm);
+      const Guest& guest = vms.emplace_back(vm);
       if (stalls) needed += guest.missing();
     }
     needed = std::max(needed, promised);
+    group_guests();
+  }
+
+  // A guest moves with its DIMMs, and they arrive as one VM.
+  void group_guests() {
+    std::ranges::sort(vms, {}, [](const Guest& vm) { return vm.name.size(); });
+    for (Guest& vm : vms) {
+      const auto owner = std::ranges::find(guests, owner_of_dimm(vm.name), &Guest::name);
+      if (owner == guests.end()) {
+        guests.push_back(vm);
+      } else {
+        owner->add(vm);
+        vm.moves_with = owner->name;
+      }
+    }
     std::ranges::sort(guests, {}, &Guest::needed);
   }
 
@@ -92,6 +122,7 @@ struct Host {
   int64_t promised = 0;
   int64_t needed = 0;
   std::vector<Guest> guests;  // Those that may still move, the smallest first.
+  std::vector<Guest> vms;     // The same, with each DIMM apart.
 };
 
 Host* roomiest_for(const Guest& guest, std::span<Host> hosts) {
@@ -116,6 +147,7 @@ std::optional<Advice::Step> move_one(Host& from, std::span<Host> hosts) {
   const Guest guest = *chosen;
   Host& to = *roomiest_for(guest, hosts);
   from.guests.erase(chosen);
+  std::erase_if(from.vms, [&](const Guest& vm) { return vm.moves_with == guest.name; });
   from.count(guest, -1);
   to.count(guest, 1);
   to.room -= guest.quota;
@@ -156,8 +188,8 @@ Advice advise(const HostStatuses& statuses) {
       advice.steps.push_back(*step);
     }
     if (host.needs_relief()) advice.unrelieved.push_back(host.id);
-    std::ranges::sort(host.guests, std::greater(), &Guest::missing);
-    for (const Guest& guest : host.guests) {
+    std::ranges::sort(host.vms, std::greater(), &Guest::missing);
+    for (const Guest& guest : host.vms) {
       if (const uint64_t resident = host.entitle(guest, host.needed))
         advice.steps.push_back({guest.name, host.id, host.id, resident, "stalling"});
     }

@@ -109,5 +109,23 @@ TEST_F(AdviceTest, EmptiesADrainingHostAsFarAsTheOthersHaveHeadroom) {
   EXPECT_THAT(advice.unrelieved, ElementsAre(0));
 }
 
+TEST_F(AdviceTest, AGuestMovesWithItsDimmsOrNotAtAll) {
+  add_host(30).set_draining(true);
+  add_guest("web.mem0@0", 4, 4);
+  add_guest("web@0", 8, 8);
+  add_host(9);
+  add_host(9);
+  EXPECT_THAT(steps(), IsEmpty());
+  add_host(12);
+  EXPECT_THAT(steps(), ElementsAre("web@0 to 3 with 0: draining"));
+}
+
+TEST_F(AdviceTest, ADimmThatStaysGetsItsOwnEntitlement) {
+  add_host(40);
+  add_guest("web@0", 8, 8);
+  add_guest("web.mem0@0", 10, 16);
+  EXPECT_THAT(steps(), ElementsAre("web.mem0@0 to 0 with 16: stalling"));
+}
+
 }  // namespace
 }  // namespace tierswap

@@ -1,11 +1,9 @@
 #include "host/daemon/disk_probe.h"
 
-#include "host/shard/tuning.h"
-
 namespace tierswap {
 
 std::string DiskProbe::fault() const {
-  if (reading_since_ < loop_.now() - tuning::kHostDiskHangsAfter) return "does not finish a read";
+  if (hangs_.has_hung(reading_since_)) return "does not finish a read";
   return reads_fail_ ? "fails many reads" : "";
 }
 

@@ -3,6 +3,8 @@
 // as soon as the disk works again. It belongs to the shard's loop.
 #pragma once
 
+#include "host/shard/tuning.h"
+#include "io/hang_watch.h"
 #include "io/nvm.h"
 
 namespace tierswap {
@@ -20,6 +22,7 @@ class DiskProbe {
 
   Loop& loop_;
   Nvm& nvm_;
+  HangWatch hangs_{loop_, tuning::kHostDiskHangsAfter};
   Time reading_since_ = kNever;
   bool reads_fail_ = false;
   Scope scope_;

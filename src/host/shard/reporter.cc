@@ -74,7 +74,7 @@ pb::ShardStatus Reporter::status(const PoolLinks& links, const Admission& admiss
   status.set_journal_bytes((journal_.extent_count() - journal_.data_extents()) *
                            journal_.extent_bytes());
   status.set_room_bytes(admission.room_bytes());
-  if (journal_.persisting_since() < loop_.now() - tuning::kHostDiskHangsAfter)
+  if (hangs_.has_hung(journal_.persisting_since()))
     status.set_disk_fault("does not finish a write");
   add_tiers(links, status);
   add_counts(status);

@@ -3,6 +3,8 @@
 #pragma once
 
 #include "host/shard/admission.h"
+#include "host/shard/tuning.h"
+#include "io/hang_watch.h"
 
 namespace tierswap {
 
@@ -26,6 +28,7 @@ class Reporter {
   Index& index_;
   const DramTier& dram_;
   const LocalLog& local_;
+  HangWatch hangs_{loop_, tuning::kHostDiskHangsAfter};
   WindowedCounter refused_;
   WindowedCounter lost_reads_;
   WindowedCounter corruptions_;

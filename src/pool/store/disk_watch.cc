@@ -8,15 +8,12 @@ namespace tierswap {
 
 std::string DiskWatch::fault() const {
   if (syncs_hang()) return "does not finish a write";
-  if (store_.reading_since() < loop_.now() - tuning::kDiskHangsAfter)
-    return "does not finish a read";
+  if (hangs_.has_hung(store_.reading_since())) return "does not finish a read";
   if (!reads_fail_) return "";
   return has_relapsed_ ? "fails again and again" : "fails every read";
 }
 
-bool DiskWatch::syncs_hang() const {
-  return journal_.persisting_since() < loop_.now() - tuning::kDiskHangsAfter;
-}
+bool DiskWatch::syncs_hang() const { return hangs_.has_hung(journal_.persisting_since()); }
 
 bool DiskWatch::is_slow_to_commit() const {
   const Time since = journal_.persisting_since();
@@ -30,8 +27,7 @@ Task<> DiskWatch::probe_loop() {
     const Time began = loop_.now();
     failures = co_await can_read() ? 0 : failures + 1;
     // A read that ends after every caller has given up does not show that the disk works.
-    const bool has_hung = began < loop_.now() - tuning::kDiskHangsAfter;
-    note_probe(has_hung || failures >= tuning::kFailedDiskProbes, failures > 0);
+    note_probe(hangs_.has_hung(began) || failures >= tuning::kFailedDiskProbes, failures > 0);
   }
 }
 

@@ -6,7 +6,9 @@
 // back. A few bad blocks are no fault of the whole disk, and are left to the scrub.
 #pragma once
 
+#include "io/hang_watch.h"
 #include "pool/store/segment_store.h"
+#include "pool/store/tuning.h"
 
 namespace tierswap {
 
@@ -30,6 +32,7 @@ class DiskWatch {
   Nvm& nvm_;
   const Journal& journal_;
   SegmentStore& store_;
+  HangWatch hangs_{loop_, tuning::kDiskHangsAfter};
   std::optional<SegmentKey> last_probed_;
   uint64_t probes_ = 0;
   bool reads_fail_ = false;

@@ -54,6 +54,20 @@ class TenantLimits(unittest.TestCase):
         self.assertRegex(spent[0]["detail"], "^slows tenant, to")
         self.assertFalse(spent[0]["critical"])
 
+    def test_a_restart_does_not_refill_the_write_budget(self) -> None:
+        """Of 1 GiB a day, 32 MiB can be spent at once."""
+        self.cluster.crash("host/0", lambda name: self.cluster.node(name).configure(write_budget="1GiB"))
+        with NbdClient(self.uri) as disk:
+            for _ in range(24):
+                self.assertEqual(disk.write(0, os.urandom(MIB)), 0)
+        self.cluster.crash("host/0")
+        contents = self.cluster.scratch / "contents"
+        contents.write_bytes(os.urandom(16 * MIB))
+        copy = self.enterContext(subprocess.Popen(["nbdcopy", contents, self.uri]))
+        self.addCleanup(copy.kill)
+        wait_until(lambda: self.cluster.vm("tenant")["throttled_by"] == "write_budget", "the budget to be spent")
+        self.assertIn("write budget", self.cluster.command("vm", "show", "tenant").stdout)
+
 
 if __name__ == "__main__":
     unittest.main()

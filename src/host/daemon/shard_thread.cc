@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/size.h"
+#include "daemon/files.h"
 #include "daemon/predecessor.h"
 #include "host/daemon/tuning.h"
 #include "host/shard/stored_index.h"
@@ -27,13 +28,16 @@ Task<> stop_after(Task<Result<>> task, Result<>& result, LinuxLoop& loop) {
   loop.stop();
 }
 
+std::function<void(uint64_t)> saving_to(const NumberFile& file) {
+  return [file](uint64_t number) {
+    if (const Result<> saved = file.write(number); !saved) spdlog::warn(saved.error().message);
+  };
+}
+
 }  // namespace
 
 ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, HypervisorGroup guests)
-    : control_(control),
-      config_(config),
-      sockets_(loop_, config, guests),
-      budget_file_(config.runtime / "memory-budget") {}
+    : control_(control), config_(config), sockets_(loop_, config, guests) {}
 
 Result<> ShardThread::open_machine(bool is_nvm_in_use) {
   auto real = RealMachine::open(loop_, config_, host_name(config_.id), io_threads(), is_nvm_in_use);
@@ -79,19 +83,18 @@ void ShardThread::run(ShardOptions options) {
     return;
   }
   const OwnerId owner = options.owner;
-  options.memory_budget_bytes = budget_file_.read();
+  const NumberFile budget(config_.runtime / "memory-budget");
+  options.memory_budget_bytes = budget.read();
   shard_.emplace(real_.machine(), std::move(options),
                  Shard::Callbacks{
                      .on_open = [this](const VmBackends& vm) { sockets_.open(vm); },
                      .on_close = [this](SwapSpace& space) { sockets_.close(space.spec().name()); },
-                     .on_memory_budget =
-                         [this](uint64_t bytes) {
-                           if (const Result<> saved = budget_file_.write(bytes); !saved)
-                             spdlog::warn(saved.error().message);
-                         },
+                     .on_memory_budget = saving_to(budget),
                      .on_recovery = [this, owner] { return sockets_.turn_away_arrivals(owner); }},
                  std::move(preloaded_));
   shard_->set_dram(memory_for_guests(config_));
+  const NumberFile spent(config_.runtime / "spent-write-budget");
+  shard_->carry_over_writes(spent.read(), saving_to(spent));
   disk_probe_.emplace(loop_, real_.machine().nvm);
   jobs_.spawn(serve(owner));
   loop_.run();

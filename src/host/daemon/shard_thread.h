@@ -4,7 +4,6 @@
 
 #include <thread>
 
-#include "daemon/files.h"
 #include "daemon/real_machine.h"
 #include "host/daemon/disk_probe.h"
 #include "host/daemon/vm_sockets.h"
@@ -78,7 +77,6 @@ class ShardThread {
   // Used only by the shard's thread.
   LinuxLoop loop_;
   VmSockets sockets_;
-  NumberFile budget_file_;
   RealMachine real_;
   bool has_replaced_ = false;
   std::shared_ptr<StoredIndex> preloaded_;

@@ -355,6 +355,10 @@ void Shard::set_memory_cap(uint64_t bytes) { parts_->budget.set_cap(bytes / kPag
 
 void Shard::set_dram(uint64_t bytes) { parts_->budget.set_dram(bytes / kPageSize); }
 
+void Shard::carry_over_writes(uint64_t spent_bytes, std::function<void(uint64_t)> on_spent) {
+  parts_->throttle.carry_over(spent_bytes, std::move(on_spent));
+}
+
 uint64_t Shard::dram_tier_bytes() const { return parts_->dram.used_bytes(); }
 
 pb::ShardStatus Shard::status() const {

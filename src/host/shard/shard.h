@@ -59,6 +59,8 @@ class Shard {
 
   void set_memory_cap(uint64_t bytes);  // See MemoryBudget::set_cap().
   void set_dram(uint64_t bytes);        // See MemoryBudget::set_dram().
+  // See SwapThrottle::carry_over().
+  void carry_over_writes(uint64_t spent_bytes, std::function<void(uint64_t)> on_spent);
 
   pb::ShardStatus status() const;
   // Of an open VM. `in_guest` says which pages a memory guest holds.

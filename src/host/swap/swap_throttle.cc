@@ -74,6 +74,14 @@ SwapThrottle::SwapThrottle(Loop& loop, uint64_t bytes_per_day,
   if (has_budget()) refilling_.spawn(refill_loop());
 }
 
+// The debt is bounded, since it may have been run up under a far larger budget.
+void SwapThrottle::carry_over(uint64_t spent_bytes, std::function<void(uint64_t)> on_spent) {
+  const double full = budget_for(tuning::kWriteReserveTime);
+  reported_bytes_ = static_cast<double>(spent_bytes);
+  reserve_bytes_ = std::max(full - reported_bytes_, -full);
+  on_spent_ = std::move(on_spent);
+}
+
 Task<> SwapThrottle::refill_loop() {
   while (has_budget() || std::ranges::any_of(accounts_, &Account::is_limited)) {
     const Time start = loop_.now();
@@ -103,6 +111,17 @@ void SwapThrottle::pay_out_budget(Duration elapsed) {
     reserve_bytes_ -= paid;
   }
   reserve_bytes_ = std::min(reserve_bytes_, budget_for(tuning::kWriteReserveTime));
+  if (on_spent_) report_spent();
+}
+
+// The next daemon's VMs start without shares, so what is left of those goes to its reserve.
+void SwapThrottle::report_spent() {
+  double left = reserve_bytes_;
+  for (const Account* account : accounts_) left += account->share_bytes_;
+  const double spent = std::max(budget_for(tuning::kWriteReserveTime) - left, 0.0);
+  if (std::abs(spent - reported_bytes_) < budget_for(tuning::kSpentBudgetStep)) return;
+  reported_bytes_ = spent;
+  on_spent_(static_cast<uint64_t>(spent));
 }
 
 }  // namespace tierswap

@@ -59,17 +59,24 @@ class SwapThrottle {
   explicit SwapThrottle(Loop& loop, uint64_t bytes_per_day = 0,
                         std::function<uint64_t()> written_bytes = {});
 
+  // Starts with what an earlier daemon had spent of the budget that can be saved up. `on_spent` is
+  // told that figure as it changes, for the next daemon.
+  void carry_over(uint64_t spent_bytes, std::function<void(uint64_t)> on_spent);
+
  private:
   bool has_budget() const { return bytes_per_second_ > 0; }
   double budget_for(Duration time) const { return bytes_per_second_ * seconds(time); }
   Task<> refill_loop();
   void pay_out_budget(Duration elapsed);
+  void report_spent();
 
   Loop& loop_;
   double bytes_per_second_;
   std::function<uint64_t()> written_bytes_;
   uint64_t charged_bytes_ = 0;  // Meets `written_bytes_` at each refill.
   double reserve_bytes_;        // Below zero while the host is in debt.
+  std::function<void(uint64_t)> on_spent_;
+  double reported_bytes_ = 0;
   std::list<Account*> accounts_;
   Scope refilling_;
 };

@@ -76,5 +76,26 @@ TEST_F(WriteBudget, ALargeDebtSlowsAWriterButDoesNotStopIt) {
   EXPECT_LT(writer.longest_wait, 1s);
 }
 
+TEST_F(WriteBudget, TheNextDaemonGetsOnlyWhatIsLeft) {
+  uint64_t spent = 0;
+  throttle.carry_over(0, [&](uint64_t bytes) { spent = bytes; });
+  add_writer(1ms);
+  world.run_until([&] { return written >= kBytesPerHour / 2; }, 10min);
+  SwapThrottle next(world.loop, 24 * kBytesPerHour, [] { return 0; });
+  next.carry_over(spent, {});
+  EXPECT_NEAR(SwapThrottle::Account(next, spec).take_up_to(UINT32_MAX, 0) * kPageSize,
+              0.25 * kBytesPerHour, 0.02 * kBytesPerHour);
+}
+
+TEST_F(WriteBudget, WhatWasSpentOfAFarLargerBudgetIsSoonRepaid) {
+  throttle.carry_over(1000 * kBytesPerHour, {});
+  add_writer(1ms);
+  world.run_for(1h);
+  const uint64_t before = written;
+  EXPECT_LT(before, kBytesPerHour / 3);
+  world.run_for(1h);
+  EXPECT_NEAR(written - before, kBytesPerHour, 0.01 * kBytesPerHour);
+}
+
 }  // namespace
 }  // namespace tierswap

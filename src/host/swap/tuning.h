@@ -39,6 +39,9 @@ constexpr Duration kWriteReserveTime = 45min;
 constexpr Duration kWriteShareTime = 15min;
 // A debt, as after a large checkpoint, takes at most this much of the budget, so no guest stops.
 constexpr double kMaxWriteDebtShare = 0.9;
+// What has been spent is saved for the next daemon whenever it has moved by the budget of this
+// time.
+constexpr Duration kSpentBudgetStep = 5s;
 // Status names the limit that delayed a VM for this long.
 constexpr Duration kThrottleShowsFor = 5s;
 

@@ -1,6 +1,7 @@
 #include "admin/removal.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -283,12 +284,22 @@ Task<Result<>> Removal::verify_second_copies(RemovalOrder order, std::string add
   Peer peer(loop_, network_, node, std::move(address));
   pb::Request request;
   pb::CopyCursor& cursor = *request.mutable_verify_copies();
+  spdlog::info(
+      "other nodes are reading their copies of what {} holds, in the order of the hosts' numbers",
+      node);
+  Time next_report = loop_.now();
+  uint64_t batches = 0;
   for (Retry retry(loop_, tuning::kRemovalVerifyRetry);;) {
     const pb::Reply reply = co_await peer.call(request, tuning::kRemovalVerifyTimeout);
     if (reply.has_copies_verified()) {
       cursor = reply.copies_verified();
       if (!cursor.has_after()) co_return {};
       retry.reset();
+      ++batches;
+      if (loop_.now() < next_report) continue;
+      next_report = loop_.now() + tuning::kRemovalProgressInterval;
+      spdlog::info("they have read batch {}, and reached the pages of {}", batches,
+                   host_name(cursor.after().owner()));
     } else if (failed_with(outcome(reply), Code::unreachable) && !retry.is_exhausted()) {
       co_await retry.wait();
     } else {

@@ -51,6 +51,7 @@ constexpr RetryPolicy kRemovalInventoryRetry{.delay = 500ms, .timeout = 20s};
 // hours, so one broken connection does not end it.
 constexpr Duration kRemovalVerifyTimeout = 60s;
 constexpr RetryPolicy kRemovalVerifyRetry{.delay = 1s, .max_attempts = 3};
+constexpr Duration kRemovalProgressInterval = 5s;  // Between the lines that say how far it is.
 
 // How long `host rm --force` waits for a host that answers to serve, before it refuses.
 constexpr RetryPolicy kRemovalServingRetry{.delay = kAdminRetryDelay, .timeout = 10s};

@@ -1,5 +1,6 @@
 // What `pool rm` knows, and says, of the pages that a node would take with it.
 #include <gtest/gtest.h>
+#include <spdlog/sinks/ostream_sink.h>
 
 #include "admin/removal.h"
 #include "base/size.h"
@@ -67,6 +68,20 @@ TEST_F(ForcedRemoval, OfARunningNodeIsRefusedWhileOnlyItCanReadAPage) {
   worn.on_read = [&](uint64_t, uint64_t) { worn.misread(copies[1].offset, Disk::Misread::fails); };
   world.run_for(cluster.plan.repair_after + 5s);
   EXPECT_TRUE(refusal_for(*copies[0].server).contains("no other node can read a good copy"));
+}
+
+TEST_F(ForcedRemoval, OfARunningNodeSaysHowFarItIs) {
+  std::ostringstream said;
+  const auto usual = spdlog::get_level();
+  spdlog::set_level(spdlog::level::info);
+  auto& sinks = spdlog::default_logger()->sinks();
+  sinks.push_back(std::make_shared<spdlog::sinks::ostream_sink_st>(said));
+  PoolServer& victim = node(0);
+  victim.expect_retirement();
+  EXPECT_TRUE(remove(victim));
+  sinks.pop_back();
+  spdlog::set_level(usual);
+  EXPECT_TRUE(said.str().contains("reached the pages of host/0")) << said.str();
 }
 
 // A drain waits for such a page to read right, or to be freed.

@@ -36,6 +36,8 @@ class Tenant {
   pb::GuestMemoryStatus pager_status() const {
     return front_->pager->status();
   }  // While it has one.
+  // NOLINTNEXTLINE(*-optional-access)
+  void expect_hot(Bytes bitmap) { front_->pager->expect_hot(std::move(bitmap)); }
   std::optional<PageNo> unreadable_page() const;  // What its pager's status names.
   // All are zero without a memory guest. The minimum is the last that a pager has stated.
   uint32_t entitled_pages() const {

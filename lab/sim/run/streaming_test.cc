@@ -35,6 +35,10 @@ struct CopiedGuest : PagingHost {
     ASSERT_TRUE(world.run_until([&] { return scope.size() == 0; }, 300s));
     world.run_for(2s);
   }
+  void free_all() {
+    run(memory->free({0, kPages}));
+    std::ranges::fill(contents, kZeros);
+  }
 
   Task<> touch(PageNo page, bool stores, int32_t thread) {
     if (is_being_freed[page]) co_return;
@@ -107,11 +111,25 @@ TEST(Streaming, AGuestCanBeCopiedWhileNoneOfItsPagesCanBeSaved) {
 TEST(Streaming, AGuestWithTheSmallestQuotaIsCopiedAndLoadedWithoutARefusal) {
   CopiedGuest run(kPages - kResident + tuning::kMinQuotaSlackPages);
   run.zeros_share = 0;
-  run.run(run.memory->free({0, kPages}));
-  std::ranges::fill(run.contents, kZeros);
+  run.free_all();
   run.run(run.touch_all(Memory::kCopier, 1));
   run.run(run.touch_all(Memory::kCopier));
   EXPECT_EQ(run.host.shard().status().refused(), 0);
+}
+
+TEST(Streaming, HotPagesArriveResidentEvenIfTheHypervisorUnmapsNothing) {
+  CopiedGuest run;
+  run.zeros_share = 0;
+  run.free_all();
+  run.memory->set_unmaps(false);
+  Bytes every_sixteenth;
+  while (every_sixteenth.size() < kPages / 8) every_sixteenth += {1, 0};
+  run.guest(0).expect_hot(every_sixteenth);
+  run.run(run.touch_all(Memory::kCopier, 1));
+  uint32_t absent = 0;
+  for (PageNo page = 0; page < kPages; page += 16) absent += !run.memory->is_present(page);
+  EXPECT_EQ(absent, 0);
+  run.run(run.touch_all(0));
 }
 
 TEST(Streaming, APageThatIsSwappedOutAnewAfterItWasReadAheadIsNotShownAsItWas) {
@@ -134,10 +152,7 @@ TEST(Streaming, NoStoreIsLostWhateverTheGuestAndTheDaemonDoMeanwhile) {
   Random& random = run.world.random();
   for (int pass = 0; pass < 120 && !HasFailure(); ++pass) {
     const bool loads = pass % 3 == 2;
-    if (loads) {
-      run.run(run.memory->free({0, kPages}));
-      std::ranges::fill(run.contents, kZeros);
-    }
+    if (loads) run.free_all();
     Scope threads;
     threads.spawn(run.touch_all(Memory::kCopier, loads ? 0.7 : 0));
     for (int i = 0; i < 3; ++i) threads.spawn(run.chase());

@@ -83,6 +83,10 @@ uint32_t EvictionThrottle::victims_wanted(bool stalled) const {
   const uint32_t share =
       backpressure_.is_overloaded() ? std::min(window_.share(), batch()) : window_.share();
   if (victims_ >= share + (stalled ? 2 * batch() : 0)) return 0;
+  // So the writes overlap all of a migration, and not only its end.
+  if (frames_.is_shedding_cold() && frames_.cold_pages() >= batch() &&
+      spare + batch() <= frames_.expected_hot() && victims_ + batch() <= most)
+    return batch();
   if (!stalled && spare - awaited >= headroom_.low(most / 2)) return 0;
   const int64_t goal = stalled ? most : headroom_.high(most / 2) + awaited;
   return std::clamp<int64_t>(std::min(goal - spare, most - victims_), 0, batch());

@@ -61,16 +61,17 @@ Task<> Evictor::choose_loop() {
     }
     if (stalled) rare_path<"pager: more victims beside stalled ones">();
     last_progress_ = loop_.now();
+    const bool is_arriving = frames_.is_shedding_cold();
     std::vector<PageNo> victims = frames_.choose_victims(allowed);
     if (victims.empty()) {
       resume_at_ = loop_.now() + tuning::kEvictionRetryDelay;
     } else {
-      tasks_.spawn(evict(std::move(victims)));
+      tasks_.spawn(evict(std::move(victims), is_arriving));
     }
   }
 }
 
-Task<> Evictor::evict(std::vector<PageNo> pages) {
+Task<> Evictor::evict(std::vector<PageNo> pages, bool is_arriving) {
   const Time chosen = loop_.now();
   throttle_.on_victims_chosen(pages.size());
   on_frames_changed_();
@@ -83,7 +84,9 @@ Task<> Evictor::evict(std::vector<PageNo> pages) {
         {page, frames_.origin(page), frames_.has_origin(page) ? Effort::quick : Effort::thorough});
   }
   // A guest could touch every victim in time, so sparing is bounded by the evictions that succeed.
-  const uint32_t max_spared = frames_.vacant() > 0 ? std::max<int64_t>(spare_credit_, 0) : 0;
+  // The pages of one that is arriving have only been touched by its hypervisor.
+  const bool may_spare = frames_.vacant() > 0 && !is_arriving;
+  const uint32_t max_spared = may_spare ? std::max<int64_t>(spare_credit_, 0) : 0;
   const uint32_t salt = loop_.random();
   ++batches_on_workers_;
   co_await workers_.offload([&] {

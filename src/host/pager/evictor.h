@@ -65,7 +65,7 @@ class Evictor {
   };
 
   Task<> choose_loop();
-  Task<> evict(std::vector<PageNo> pages);
+  Task<> evict(std::vector<PageNo> pages, bool is_arriving);
   std::vector<PageNo> untouched(std::span<const PageNo> pages, uint32_t max_spared) const;
   void take_snapshots(std::span<Victim> victims, std::span<const PageNo> idle, uint32_t salt) const;
   void take_snapshot(Victim& victim, ByteView bytes, uint32_t salt) const;

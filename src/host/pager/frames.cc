@@ -138,12 +138,23 @@ void Frames::make_resident(PageNo page, Need need) {
   if (has_origin(page)) cache_.note_resident(page, need);
 }
 
+std::optional<PageNo> Frames::next_victim() {
+  while (!cold_.empty()) {
+    const PageNo page = cold_.front();
+    cold_.pop_front();
+    if (state(page) != PageState::resident) continue;
+    resident_->erase(page);
+    return page;
+  }
+  return resident_->evict();
+}
+
 std::vector<PageNo> Frames::choose_victims(uint32_t count) {
   const auto is_busy = [this](PageNo page) { return is_claimed(page) || is_collapsing(page); };
   std::vector<PageNo> victims;
   std::vector<PageNo> skipped;
   while (victims.size() < count && skipped.size() < tuning::kMaxSkippedVictims) {
-    const std::optional<PageNo> page = resident_->evict();
+    const std::optional<PageNo> page = next_victim();
     if (!page) break;
     const bool unreachable = backpressure_.is_unreachable(*page);
     if (unreachable) rare_path<"pager: victim is unreachable">();

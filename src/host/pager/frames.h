@@ -21,6 +21,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <set>
 #include <span>
@@ -98,6 +99,15 @@ class Frames {
   void end_streaming(PageNo page) { states_[page] = PageState::absent; }
   void keep_streamed(PageNo page);  // Its frame leaves the window.
 
+  // For a guest that arrives. Resident pages that were cold on its last host are the next victims,
+  // and make way ahead of need for the hot pages that are still to come.
+  void note_cold(PageNo page) { cold_.push_back(page); }
+  uint32_t cold_pages() const { return cold_.size(); }
+  void expect_hot(uint32_t pages) { expected_hot_ = pages; }
+  void note_hot() { expected_hot_ -= expected_hot_ > 0; }
+  uint32_t expected_hot() const { return expected_hot_; }
+  bool is_shedding_cold() const { return window_ > 0 && !cold_.empty(); }
+
   // Up to `count` resident pages, in page order, now outgoing and claimed.
   std::vector<PageNo> choose_victims(uint32_t count);
   // Both cancel an eviction, so that the page is resident again. The first is for a page that has
@@ -130,6 +140,7 @@ class Frames {
   int64_t take_vacant_up_to(int64_t frames);
   bool try_leave_absent(PageNo page, PageState next);
   void make_resident(PageNo page, Need need);
+  std::optional<PageNo> next_victim();
   void begin_outgoing(PageNo page);
 
   GuestMemory& memory_;
@@ -151,6 +162,8 @@ class Frames {
   std::set<PageNo> to_wake_;
   uint32_t leaving_ = 0;
   uint32_t window_ = 0;
+  std::deque<PageNo> cold_;
+  uint32_t expected_hot_ = 0;
   int64_t shrink_credits_ = 0;  // Frames lost while above the limit, less two for each one gained.
 };
 

@@ -1,5 +1,6 @@
 #include "host/pager/streamer.h"
 
+#include <bit>
 #include <ranges>
 
 #include "host/pager/hot_pages.h"
@@ -46,6 +47,13 @@ uint32_t Streamer::max_window() const {
 
 uint32_t Streamer::max_batch() const {
   return std::min<int64_t>(supply_, max_window()) / kBatchesPerWindow;
+}
+
+void Streamer::expect_hot(Bytes bitmap) {
+  hot_ = std::move(bitmap);
+  uint32_t pages = 0;
+  for (const char bits : hot_) pages += std::popcount(static_cast<uint8_t>(bits));
+  frames_.expect_hot(pages);
 }
 
 void Streamer::on_faults(std::span<const Fault> faults, Callback prepare) {
@@ -323,20 +331,8 @@ Result<> Streamer::install(const Piece& piece, std::span<const PageCopy> copies)
 // It returns the pages that are resident now, or were opened beside saved ones.
 Task<std::vector<PageNo>> Streamer::leave(Piece& piece) {
   piece.phase = Piece::Phase::leaving;
-  // The evictor would take a cold page that is still mapped for one that the guest is using.
-  if (!hot_.empty() &&
-      !std::ranges::all_of(piece.open, [this](PageNo page) { return is_hot(hot_, page); }))
-    memory_.unmap(piece.span);
   std::vector<PageNo> staying;
-  co_await workers_.offload([&] {
-    staying = find_written(piece.open);
-    std::vector<PageNo> going;
-    std::ranges::set_difference(piece.pages, staying, std::back_inserter(going));
-    for (const PageRange run : runs_of(going))
-      std::ranges::copy(memory_.discard(run), std::back_inserter(staying));
-    std::ranges::sort(staying);
-    for (const PageRange run : runs_of(staying)) memory_.unprotect(run);
-  });
+  co_await workers_.offload([&] { staying = discard_unwritten(piece); });
   installed_ -= piece.pages.size();
   in_pieces_ -= piece.pages.size();
   // Zeros come in long stretches, which are cheaper to protect than to compare.
@@ -352,6 +348,26 @@ Task<std::vector<PageNo>> Streamer::leave(Piece& piece) {
   std::vector<PageNo> changed;
   std::ranges::set_union(staying, open, std::back_inserter(changed));
   co_return changed;
+}
+
+// On a worker. It returns the others, in order and unprotected. An open page that was hot on the
+// guest's last host stays without being read, since keeping a page is always safe.
+std::vector<PageNo> Streamer::discard_unwritten(const Piece& piece) const {
+  std::vector<PageNo> staying;
+  std::vector<PageNo> doubtful;
+  for (const PageNo page : piece.open)
+    (!hot_.empty() && is_hot(hot_, page) ? staying : doubtful).push_back(page);
+  const auto keep_protected = [&](const std::vector<PageNo>& pages) {
+    for (const PageRange run : runs_of(pages)) memory_.unprotect(run);
+    staying.insert(staying.end(), pages.begin(), pages.end());
+  };
+  keep_protected(find_written(doubtful));
+  std::ranges::sort(staying);
+  std::vector<PageNo> going;
+  std::ranges::set_difference(piece.pages, staying, std::back_inserter(going));
+  for (const PageRange run : runs_of(going)) keep_protected(memory_.discard(run));
+  std::ranges::sort(staying);
+  return staying;
 }
 
 // On a worker. The others are zeros, and protected.
@@ -371,7 +387,7 @@ std::vector<PageNo> Streamer::find_written(std::span<const PageNo> open) const {
 void Streamer::make_resident(std::span<const PageNo> pages) {
   for (const PageNo page : pages) {
     frames_.keep_streamed(page);
-    if (!is_hot(hot_, page)) frames_.resident_set().mark_cold(page);
+    is_hot(hot_, page) ? frames_.note_hot() : frames_.note_cold(page);
   }
   streamed_pages_ -= pages.size();
 }

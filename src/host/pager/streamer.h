@@ -42,7 +42,7 @@ class Streamer final : public GuestMemory::Observer {
   uint32_t frames_wanted() const;
   uint64_t streamed_pages() const { return streamed_pages_; }
   // For a guest that arrives: a bit for each page. Those without it are the first to be evicted.
-  void expect_hot(Bytes bitmap) { hot_ = std::move(bitmap); }
+  void expect_hot(Bytes bitmap);
 
  private:
   struct Batch {
@@ -88,6 +88,7 @@ class Streamer final : public GuestMemory::Observer {
   void take(Piece& piece, std::vector<PageCopy>& copies);
   Result<> install(const Piece& piece, std::span<const PageCopy> copies) const;
   Task<std::vector<PageNo>> leave(Piece& piece);
+  std::vector<PageNo> discard_unwritten(const Piece& piece) const;
   std::vector<PageNo> find_written(std::span<const PageNo> open) const;
   void make_resident(std::span<const PageNo> pages);
 

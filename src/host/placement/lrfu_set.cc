@@ -58,13 +58,6 @@ void LrfuSet::restore(PageNo page) {
   add(page, Need::read);
 }
 
-void LrfuSet::mark_cold(PageNo page) {
-  uncount(pages_[page].rank());
-  pages_[page] = {.state = State::scanned};
-  ++resident_by_key_[0];
-  blocks_[page / block_pages_].lowest_rank = 0;
-}
-
 bool LrfuSet::is_worth_keeping(Page prefetched) const {
   const float idle = static_cast<float>(now_ - prefetched.last_use) / kTicksPerTurnover;
   return idle <= kRefaultTurnovers && idle * missed_share_ <= kRefaultTurnoversOfMisses;

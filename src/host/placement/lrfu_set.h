@@ -28,7 +28,6 @@ class LrfuSet final : public ResidentSet {
   std::optional<PageNo> evict() override;
   void restore(PageNo page) override;
   uint32_t heat(PageNo page) const override { return pages_[page].key(); }
-  void mark_cold(PageNo page) override;
 
   bool wants_scan() const override { return scan_credit_ > 0 && resident_ > 0; }
   PageRange next_scan() override;

@@ -59,10 +59,8 @@ class ResidentSet {
   // Takes back such a page, as if it had just been used, because it has not left after all.
   virtual void restore(PageNo page) = 0;
 
-  // These two are for pages in the set, whose ranks follow a guest that migrates. A page with more
-  // heat is kept longer, and a cold one goes first unless it is used.
+  // Of a page in the set, for a guest that migrates. A page with more heat is kept longer.
   virtual uint32_t heat(PageNo /*page*/) const { return 0; }
-  virtual void mark_cold(PageNo /*page*/) {}
 
   // A scan tells which pages of a range were touched since its last scan, or since they came in.
   virtual bool wants_scan() const = 0;

@@ -40,4 +40,11 @@ The source wrote at most 0.02% of the pages and kept its whole working set, but 
 Only 69% of the hot pages arrived resident, which is chance. With 1 GiB on a shared machine it was 92 to 94%. We first blamed missing UUIDs, wrongly, and do not know the cause.
 
 One of three runs reported a wrong page. The benchmark filled its guests with `process_vm_writev`, which pins pages: without any migration that lost 303 of 32,000 stores, on 0.1.0 too.
-It now repeats lost stores, and one more run had every page right. So that cause is likely, but not proven.
+It now repeats lost stores, and one more run had every page right. So that cause was likely.
+
+A later review reproduced it. The old fill, twice at the same size, each time left three adjacent pages as zeros **before any migration.** Three rounds of migrations carried exactly the first three, and every other page was right.
+With RAM that only QEMU had written, 48 migrations of stopped guests of 1 GiB were right in every page. So were 31 of a running Linux guest, 21 of them with a daemon killed.
+
+We found no way to make such stores safe or to refuse them. Linux does not tell a process that a page of a memfd is pinned, and whoever may trace QEMU may pin. Comparing again just before the punch would only narrow the race.
+
+The window has since come to take frames: see [463](463-streaming-within-the-limit.md).

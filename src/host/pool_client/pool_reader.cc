@@ -38,7 +38,11 @@ Task<> report_suspect(PoolLinks& links, Link link, Serial name) {
 }  // namespace
 
 struct PoolReader::Search {
+  const Peer& peer_of(const Link& link) const { return (*link).*lane.connection; }
+
   Wanted wanted;
+  Lane& lane;
+  std::vector<Link> holders;
   Signal changed;
   bool found = false;
   std::map<PoolNodeId, int>
@@ -53,10 +57,11 @@ struct PoolReader::Search {
 
 Task<Result<>> PoolReader::read(Wanted wanted, Time deadline) {
   const Serial name = wanted.segment;
-  Search search{std::move(wanted), Signal(loop_)};
-  for (const Link& holder : likely_holders(name)) {
+  Lane& lane = wanted.length <= kMaxRecordBytes ? records_ : bulk_;
+  Search search{std::move(wanted), lane, likely_holders(name, lane), Signal(loop_)};
+  for (const Link& holder : search.holders) {
     ask(search, holder);
-    co_await search.changed.wait(std::min(deadline, loop_.now() + hedge_delay_.get()));
+    co_await search.changed.wait(std::min(deadline, loop_.now() + lane.hedge_delay.get()));
     if (search.found) co_return {};
     if (!search.wanted.is_live()) co_return fail(Code::not_found);
     rare_path<"host: a pool read tries another copy">();
@@ -81,7 +86,12 @@ DirectPeer::Wait PoolReader::start_direct_read(PageLocation location) const {
                                   read_request(name, location.offset(), location.length()));
 }
 
-std::vector<Link> PoolReader::likely_holders(Serial name) {
+Duration PoolReader::Lane::backlog(const Link& link, Time now) {
+  const std::list<Time>& asked = unanswered[link->id()];
+  return asked.empty() ? 0s : now - asked.front();
+}
+
+std::vector<Link> PoolReader::likely_holders(Serial name, Lane& lane) const {
   std::vector<Link> holders;
   if (const Segment* segment = segments_.find(name)) {
     for (const PoolNodeId id : segment->holders) {
@@ -89,30 +99,43 @@ std::vector<Link> PoolReader::likely_holders(Serial name) {
       if (link && link->reads.responsive()) holders.push_back(link);
     }
   }
+  const auto queued = [&](const Link& it) { return lane.unanswered[it->id()].size(); };
+  std::ranges::rotate(holders, std::ranges::min_element(holders, {}, queued));
   return holders;
 }
 
+// While two holders are at work on it, no other node is likely to have a copy.
+bool PoolReader::is_worth_asking(const Search& search, const Link& link) const {
+  const Time now = loop_.now();
+  const Duration least = tuning::kMinBacklogRatioToHedge * search.lane.backlog(link, now);
+  int at_work = 0;
+  for (const Link& holder : search.holders) {
+    const Peer& peer = search.peer_of(holder);
+    if (!search.awaited.contains(&peer) || !peer.responsive()) continue;
+    if (search.lane.backlog(holder, now) < least) return false;
+    ++at_work;
+  }
+  return at_work < 2 || std::ranges::count(search.holders, link) > 0;
+}
+
 void PoolReader::ask(Search& search, const Link& link) {
-  if (search.failures.emplace(link->id(), 0).second) search.askers.spawn(ask_loop(search, link));
+  if (is_worth_asking(search, link) && search.failures.emplace(link->id(), 0).second)
+    search.askers.spawn(ask_loop(search, link));
 }
 
 Task<> PoolReader::ask_loop(Search& search, Link link) {
   const Wanted& wanted = search.wanted;
-  const pb::Request request = read_request(wanted);
-  const auto connection = wanted.length <= kMaxRecordBytes ? &PoolLink::reads : &PoolLink::writes;
-
   Retry retry(loop_, tuning::kPoolReadRetry);
   for (const PoolNodeId id = link->id(); link && !search.found; link = links_.find(id)) {
     const Time asked = loop_.now();
-    search.awaited.insert(&((*link).*connection));
-    const pb::Reply reply =
-        co_await links_.call(link, connection, request, tuning::kPoolReadTimeout);
-    search.awaited.erase(&((*link).*connection));
-    if (connection == &PoolLink::reads && outcome(reply))
-      hedge_delay_.note_answer(loop_.now() - asked);
+    search.awaited.insert(&search.peer_of(link));
+    const Promise<pb::Reply> answered;
+    scope_.spawn(call(search.lane, link, read_request(wanted), answered));
+    const pb::Reply reply = co_await answered.future();
+    search.awaited.erase(&search.peer_of(link));
+    if (outcome(reply)) search.lane.hedge_delay.note_answer(loop_.now() - asked);
     search.found = search.found || accepts(wanted, reply);
-    if (!search.found && reply.has_more_variants() &&
-        !co_await try_variants(search, link, connection)) {
+    if (!search.found && reply.has_more_variants() && !co_await try_variants(search, link)) {
       search.failures[id] = 0;
     } else if (!search.found) {
       note_failure(search, link, reply);
@@ -121,6 +144,16 @@ Task<> PoolReader::ask_loop(Search& search, Link link) {
     if (search.found) link->direct.grow();
     if (!search.found) co_await retry.wait();
   }
+}
+
+// It outlives the search, since a read that another node has answered is still in this one's queue.
+Task<> PoolReader::call(Lane& lane, Link link, pb::Request request, Promise<pb::Reply> answered) {
+  std::list<Time>& unanswered = lane.unanswered[link->id()];
+  const auto asked = unanswered.insert(unanswered.end(), loop_.now());
+  pb::Reply reply =
+      co_await links_.call(link, lane.connection, std::move(request), tuning::kPoolReadTimeout);
+  unanswered.erase(asked);
+  answered.set(std::move(reply));
 }
 
 bool PoolReader::accepts(const Wanted& wanted, const pb::Reply& reply) const {
@@ -135,14 +168,14 @@ bool PoolReader::accepts(const Wanted& wanted, const pb::Reply& reply) const {
 }
 
 // The node keeps other versions of a bad block. Returns false if it fell silent before the last.
-Task<bool> PoolReader::try_variants(Search& search, Link link, Peer PoolLink::* connection) {
+Task<bool> PoolReader::try_variants(Search& search, Link link) {
   const Wanted& wanted = search.wanted;
   pb::Request request = read_request(wanted);
   for (uint32_t variant = 1; variant < kMaxVariantsOfRead && !search.found; ++variant) {
     rare_path<"host: a pool read tries another version of a bad block">();
     request.mutable_read_segment()->set_variant(variant);
     const pb::Reply reply =
-        co_await links_.call(link, connection, request, tuning::kPoolReadTimeout);
+        co_await links_.call(link, search.lane.connection, request, tuning::kPoolReadTimeout);
     search.found = search.found || accepts(wanted, reply);
     if (!reply.has_more_variants())
       co_return outcome(reply) || failed_with(outcome(reply), Code::corrupt);

@@ -1,6 +1,10 @@
 // Reads bytes of a segment from whichever node has them. It asks one likely holder, then the other
 // after a hedge delay, and then every node. It takes the first answer that the caller can verify.
 // The reader belongs to the shard's loop, except where noted.
+//
+// The holder with the fewest of this host's reads unanswered is asked first. A node's *backlog* is
+// the age of the oldest of those, and a hedge goes only to a node with far less. So reads avoid a
+// slow node, and add nothing to the load when all nodes are slow (journal/458).
 #pragma once
 
 #include "host/pool_client/pool_links.h"
@@ -55,12 +59,22 @@ class PoolReader {
 
  private:
   struct Search;
+  // The reads that share a kind of connection, and so take about as long.
+  struct Lane {
+    Duration backlog(const Link& link, Time now);
 
-  std::vector<Link> likely_holders(Serial name);
+    Peer PoolLink::* connection;
+    AdaptiveTimeout hedge_delay{tuning::kMinPoolReadHedgeDelay, tuning::kMaxPoolReadHedgeDelay};
+    std::map<PoolNodeId, std::list<Time>> unanswered;  // When each was asked for, oldest first.
+  };
+
+  std::vector<Link> likely_holders(Serial name, Lane& lane) const;
+  bool is_worth_asking(const Search& search, const Link& link) const;
   void ask(Search& search, const Link& link);
   Task<> ask_loop(Search& search, Link link);
+  Task<> call(Lane& lane, Link link, pb::Request request, Promise<pb::Reply> answered);
   bool accepts(const Wanted& wanted, const pb::Reply& reply) const;
-  Task<bool> try_variants(Search& search, Link link, Peer PoolLink::* connection);
+  Task<bool> try_variants(Search& search, Link link);
   void note_failure(Search& search, const Link& link, const pb::Reply& reply);
   Task<bool> is_gone(Search& search);
   Task<bool> share_refresh();
@@ -70,7 +84,8 @@ class PoolReader {
   PoolLinks& links_;
   SegmentTable& segments_;
   uint64_t& corrupt_reads_;
-  AdaptiveTimeout hedge_delay_{tuning::kMinPoolReadHedgeDelay, tuning::kMaxPoolReadHedgeDelay};
+  Lane records_{&PoolLink::reads};
+  Lane bulk_{&PoolLink::writes};
   // Readings of the list of members, of which at most one is under way.
   uint64_t refreshes_begun_ = 0;
   uint64_t refreshes_ended_ = 0;

@@ -58,6 +58,9 @@ constexpr Duration kDropTimeout = 5s;
 // some ten times a healthy read, and the upper keeps a fault under a second when a node fails.
 constexpr Duration kMinPoolReadHedgeDelay = 3ms;
 constexpr Duration kMaxPoolReadHedgeDelay = 500ms;
+// The node that is awaited must be this many times as far behind as the next one to be asked.
+// Otherwise that one would hardly answer sooner.
+constexpr int kMinBacklogRatioToHedge = 2;
 constexpr Duration kPoolReadTimeout = 5s;  // Of one request to a node that still answers pings.
 constexpr RetryPolicy kPoolReadRetry{.delay = 100ms};
 // A copy that repair is moving can be missed at both ends, but not this many times in a row.

@@ -19,12 +19,17 @@ constexpr double kPoolPagesPerSecond = kPoolNodes * kNodeBytesPerSecond / 2.0 / 
 struct FloodedHost {
   static constexpr uint32_t kBatchPages = 16;
 
-  FloodedHost(sim::World& world, uint32_t number)
+  FloodedHost(sim::World& world, uint32_t number,
+              uint64_t promotion_rate = ShardOptions().promotion_bytes_per_second)
       : world(world),
         computer(world, host_name(number), kHostNvmBytes),
         shard(
             computer.machine(),
-            {.cluster = "test", .owner = OwnerId{number}, .secret = "secret", .overbook = 4},
+            {.cluster = "test",
+             .owner = OwnerId{number},
+             .secret = "secret",
+             .overbook = 4,
+             .promotion_bytes_per_second = promotion_rate},
             {[this](const VmBackends& opened) { vm.emplace(opened.memory); }, [](SwapSpace&) {}}) {
     EXPECT_TRUE(world.run(shard.start()));
     pb::VmSpec spec;
@@ -171,6 +176,79 @@ TEST_F(OverloadedPool, KeepsGuestsGoingBetweenTwoSegments) {
   flood(10);
   world.run_for(2s);
   for (const FloodedHost& host : hosts) EXPECT_LT(seconds(host.longest_wait), 0.3);
+}
+
+// One host reads its pool pages at a fixed rate, whether or not earlier reads have ended.
+class OverloadedReads : public testing::Test {
+ protected:
+  static constexpr uint32_t kNodes = 8;
+  static constexpr uint32_t kNodeReadsPerSecond = 100;
+  static constexpr uint32_t kPoolReadsPerSecond = kNodes * kNodeReadsPerSecond;
+
+  OverloadedReads() {
+    while (host.done * kPageSize < 40 * kMiB) world.run(host.write_batch());
+    world.run_for(15s);
+    for (PageNo page = 0; page < host.next_page; ++page) {
+      if (vm.backpressure.is_in_pool(page)) pages_.push_back(page);
+    }
+    for (uint32_t node = 0; node < kNodes; ++node) limit_reads(node, kNodeReadsPerSecond);
+  }
+
+  void limit_reads(uint32_t node, uint64_t per_second) {
+    pool.nodes[node].computer.port.sending.bytes_per_second = per_second * kMaxRecordBytes;
+  }
+
+  void offer(uint32_t reads_per_second, Duration length) {
+    done = 0;
+    waited = longest_wait = {};
+    for (const Time end = world.now() + length; world.now() < end;) {
+      reads_.spawn(read(pages_[world.loop.random() % pages_.size()]));
+      world.run_for(Duration(1s) / reads_per_second);
+    }
+    RecordProperty("figures", fmt::format("{} done, mean {:.3f} s, longest {:.3f} s", done,
+                                          seconds(waited) / done, seconds(longest_wait)));
+  }
+
+  TestPool pool{kNodes, 64 * kMiB};
+  sim::World& world = pool.world;
+  // A promotion would lead to an upload, whose relay takes such a slow link 0.6 s.
+  FloodedHost host{world, 0, /*promotion_rate=*/0};
+  MemoryBackend& vm = *host.vm;  // NOLINT(*-optional-access)
+  uint32_t done = 0;
+  Duration waited{};
+  Duration longest_wait{};
+
+ private:
+  Task<> read(PageNo page) {
+    const Time began = world.now();
+    const Result<SwappedIn> read = co_await vm.space.swap_in(page, Need::read);
+    EXPECT_TRUE(read);
+    ++done;
+    waited += world.now() - began;
+    longest_wait = std::max(longest_wait, world.now() - began);
+  }
+
+  std::vector<PageNo> pages_;
+  Scope reads_;
+};
+
+TEST_F(OverloadedReads, GetNineTenthsOfWhatTheNodesCanSend) {
+  offer(kPoolReadsPerSecond * 5 / 4, 5s);
+  offer(kPoolReadsPerSecond * 5 / 4, 5s);
+  EXPECT_GE(done, 5 * kPoolReadsPerSecond * 9 / 10);
+}
+
+TEST_F(OverloadedReads, AreQuickAgainAfterABurst) {
+  offer(kPoolReadsPerSecond * 2, 1s);
+  offer(kPoolReadsPerSecond * 2 / 3, 6s);
+  offer(kPoolReadsPerSecond * 2 / 3, 2s);
+  EXPECT_LT(seconds(longest_wait), 0.3);
+}
+
+TEST_F(OverloadedReads, AvoidASlowNode) {
+  limit_reads(1, kNodeReadsPerSecond / 10);
+  offer(kPoolReadsPerSecond * 2 / 3, 10s);
+  EXPECT_LT(seconds(longest_wait), 0.5);
 }
 
 // The hosts' uploads keep queueing for permits, only to find no room.

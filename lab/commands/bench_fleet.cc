@@ -101,6 +101,8 @@ void add_fleet_command(CLI::App& bench) {
   add_number_option(command, "--hosts", options.hosts, kHostBounds, "Hosts to emulate");
   add_number_option(command, "--pool-nodes", options.pool_nodes, {2, 20}, "All on one disk");
   add_size_options(command, options);
+  add_number_option(command, "--rate", options.rate, {10, 100'000},
+                    "Pool pages that each host reads a second, and changes");
   add_number_option(command, "--storm-rate", options.storm_rate, {64, 1'000'000},
                     "New pages a second on each host that storms");
   command.get_option("--storm-rate")->needs("--storm");

@@ -1,5 +1,7 @@
 #include "fleet/checked_vm.h"
 
+#include <spdlog/spdlog.h>
+
 namespace tierswap {
 namespace {
 
@@ -68,7 +70,10 @@ Task<uint32_t> CheckedVm::write(std::vector<PageNo> pages, Time deadline) {
   while (stored < pages.size()) {
     const Result<size_t> more =
         co_await backend_.batches.swap_out(std::span(sealed).subspan(stored), deadline);
-    if (!more) break;
+    if (!more) {
+      spdlog::warn("VM {} is refused: {}", number_, more.error().message);
+      break;
+    }
     stored += *more;
   }
   for (const PageNo page : std::span(pages).first(stored)) pages_[page].holds = write_no;

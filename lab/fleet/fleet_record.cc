@@ -27,7 +27,7 @@ struct FleetRecord {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, buckets, max, sum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RequestCount, count, bytes)
 // Only those that all parts must share.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetOptions, hosts, pool_nodes, has_swap_disks, storm,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetOptions, hosts, pool_nodes, has_swap_disks, rate, storm,
                                    storm_rate, warmup_seconds, seconds, host_nvm, storm_nvm)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetReport::Cpu, cores, busiest_thread)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetReport::WorkTotals, offered, done, finished, latency)

@@ -8,9 +8,7 @@
 namespace tierswap {
 namespace {
 
-// A host's steady load: 5,000 swap-ins and 5,000 swap-outs a second, a tenth of them of pool pages.
-constexpr uint32_t kPoolPagesPerSecond = 500;
-constexpr uint32_t kLocalWritesPerSecond = 4500;
+constexpr uint32_t kLocalWritesPerPoolChange = 9;
 // A pager evicts 32 to 64 pages at a time, and so about this many pool pages. A swap disk's writes
 // come one by one.
 constexpr uint32_t kPoolPagesPerEviction = 5;
@@ -52,11 +50,12 @@ Task<> HostLoad::fill() {
 Task<Done> HostLoad::run() {
   const bool has_disks = options_.has_swap_disks;
   std::vector<Task<Done>> streams;
-  streams.push_back(offer({Work::pool_read, kPoolPagesPerSecond, 1}));
+  streams.push_back(offer({Work::pool_read, options_.rate, 1}));
   streams.push_back(
-      offer({Work::pool_change, kPoolPagesPerSecond, has_disks ? 1 : kPoolPagesPerEviction}));
+      offer({Work::pool_change, options_.rate, has_disks ? 1 : kPoolPagesPerEviction}));
   // A memory guest's other swap-outs send the pool nothing.
-  if (has_disks) streams.push_back(offer({Work::local_write, kLocalWritesPerSecond, 1}));
+  if (has_disks)
+    streams.push_back(offer({Work::local_write, kLocalWritesPerPoolChange * options_.rate, 1}));
   if (shape_.storm.count > 0)
     streams.push_back(offer({Work::storm_write, options_.storm_rate, kStormBatchPages}));
   co_await gather(std::move(streams));
@@ -132,7 +131,8 @@ uint32_t HostLoad::start_storm(Stream& stream, Arrival arrival, uint32_t most) {
   Ring& ring = rings_[chosen];
   const PageRange all = shape_.storm;
   const uint32_t oldest = ring.freed % all.count;
-  const PageRange old{all.first + oldest, std::min(kStormFreePages, all.count - oldest)};
+  const PageRange old{all.first + oldest,
+                      std::min({kStormFreePages, all.count / 4, all.count - oldest})};
   if (ring.written - ring.freed >= all.count / 2 + old.count &&
       !any_is_busy(vm, storm_pages(ring.freed, old.count))) {
     ring.freed += old.count;

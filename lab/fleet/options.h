@@ -15,6 +15,9 @@ struct FleetOptions {
   uint32_t hosts = 16;
   uint32_t pool_nodes = 4;
   bool has_swap_disks = false;  // Otherwise memory guests.
+  // Pool pages that each host reads a second, and as many that it changes. They are a tenth of its
+  // swap-ins and swap-outs.
+  uint32_t rate = 500;
   // Off for the steady load. Turn it on to see the pool when a quarter of the hosts overflow into
   // it.
   bool storm = false;

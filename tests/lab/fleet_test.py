@@ -81,6 +81,13 @@ class Storm(FleetTest):
         self.assertGreater(figures["work"]["storm_writes"]["finished"], 0)
         self.assertGreater(figures["requests_per_host"]["put_segment"]["bytes_per_second"], 0)
 
+    def test_a_small_host_frees_pages_so_that_its_storm_goes_on(self) -> None:
+        tierswap(*self.command, "--storm", "--storm-rate", "8192", "--host-nvm", "16MiB", "--storm-nvm", "16MiB", "--rate", "600")
+        figures = self.figures()
+        self.assertAlmostEqual(figures["work"]["pool_reads"]["offered"] / SECONDS / 1200, 1, delta=0.1)
+        pages_that_fit_without_a_free = 30 * 409
+        self.assertGreater(figures["work"]["storm_writes"]["latency_us"]["count"] * 64, pages_that_fit_without_a_free)
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -20,13 +20,14 @@ constexpr double kPoolWritesPerDemotion = 2.6;  // Likewise, for two copies.
 // A guest needs a little more quota than it has swapped out, for the pages that are on their way.
 constexpr double kQuotaPerSwappedByte = 1.03;
 constexpr double kPoolMemoryPerSegment = 400;  // Measured by `sim storm`.
-// A pool node's costs, from `bench fleet` and `bench intake`; see journal/460.
+// A pool node's costs, from `bench fleet` and `bench intake` (journal/460 and 484). They add up to
+// the 2.7 cores that each of eight nodes took for 400 hosts on separate machines (journal/486).
 constexpr double kCoreSecondsPerPoolRead = 52e-6;
 constexpr double kCoreSecondsPerStoredByte = 3.4e-9;
 constexpr double kPoolCoresPerHost = 0.02;  // For its catalogs, grants and counters.
 constexpr double kMaxHostsPerPoolNode = 50;
 constexpr double kMaxReadsPerPoolNode = 2 / kCoreSecondsPerPoolRead;  // Half of four threads.
-constexpr double kPoolNodeIntake = 0.85e9;
+constexpr double kPoolNodeIntake = 1.2e9;
 constexpr double kSecondsPerDay = 86400;
 
 double real(uint64_t number) { return static_cast<double>(number); }

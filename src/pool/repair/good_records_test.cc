@@ -481,6 +481,16 @@ TEST_F(WaitingRepair, OfAnOutdatedCopyWithAVariantBesideADamagedSummaryCostsNoRe
   expect_second_copies_with_a_third_node({4});
 }
 
+TEST_F(WaitingRepair, OfAnOutdatedCopyWithAVariantEndsWithoutAThirdNode) {
+  sim::expect_known_bug("L14", "the second copy waits", [this] {
+    give_both_a_variant();
+    miss_a_refill();
+    pool.start(1);
+    pool.world.run_for(180s);
+    EXPECT_EQ(pool.single_copy_bytes(), 0) << "the second copy waits";
+  });
+}
+
 // Node 1 is gone. Node 2 has extents of 16 KiB, and node 0 has the only copy, in extents of 4 KiB.
 struct GoodRecordsOnUnlikeDisks : GoodRecords {
   GoodRecordsOnUnlikeDisks() {

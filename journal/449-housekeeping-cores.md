@@ -7,7 +7,7 @@ So we tried to serve all of a host's faults on a core that stays awake, and to t
 
 ## Method
 
-Designs took turns of 197 ms within a run, on an otherwise idle 32-core AMD EPYC VM of family 25. Means leave out waits of over 3 ms. The code is in the commit "Let housekeeping cores, home cores and other fault paths take turns".
+Designs took turns of 197 ms within a run, on an otherwise idle 32-core AMD EPYC VM of family 25. Means leave out waits of over 3 ms.
 On the first machine every step took 1.5 to 2 times as long as in 474, decompression included. So compare figures only within a column.
 
 | `servers` there, µs | Share | All | Delivery | Lookup | Prefetcher | `pread` | Asking, moving | Latency, binding | Decrypting | zstd | Copy | After it | Wake-up |
@@ -58,4 +58,42 @@ They get every core back within 200 ms once those four are 75% busy, or the daem
 On the first machine a prototype took the mean fault of `servers` from 312 to 290 µs, its p99 from 1,741 to 1,551, and its wake-up from 67 to 54. Confining the pool nodes' threads likewise gained nothing.
 These VMs boot with `sched_vcpu_pack=15`. A scheduler that prefers idle cores will gain less.
 
+The finished code then took turns on a second machine, which was as fast as that of 474. Its conditions held at every sample of these runs. Each cell has the mean fault, its median and its p99, in µs.
+
+| | Without | With |
+|---|---|---|
+| `servers` | 159; 107; 760 | 152; 106; 655 |
+| `servers` again | 152; 106; 710 | 146; 104; 608 |
+| `vms` | 153; 80; 1,164 | 144; 77; 982 |
+| `vms`, without faults from the pool | 105; 74; 680 | 102; 71; 679 |
+| Twelve busy guests of `servers`, through a software KVM | 266; 256; 557 | 262; 253; 562 |
+
+So a fault of `servers` gains 4%, and its p99 a seventh. The other rows are within the noise. Whole runs of the two builds were not compared, and the run of `surge` gave no figure in the time allowed.
+On an overloaded machine, no thread was seen confined.
+
 **Fewer checks of the fault thread's load.** A check takes two system calls, and came every 20 ms, which for most guests of `servers` was at about every other fault. It now also waits for eight faults.
+No gain shows: 120.3 became 122.5 µs in one run, and 121.6 became 119.6 in the other. The whole step takes under 2.
+
+## Promising, and not built
+
+Real-time priority for a pool node's urgent threads shortens a fault from the pool. On the second machine its mean and p99 fell from 411 and 1,207 µs to 376 and 779 on `servers`,
+and from 489 and 2,436 to 397 and 1,209 on `vms`. That is one run each, and about 2 and 6% of their stall. These nodes share their cores with the guests, as a real pool does not.
+An overloaded node's readers could then starve its loop, so they would have to give the priority up when busy, as a fault thread does.
+
+## Where the rest goes
+
+In the first run on the second machine, `servers` stalled 1.43%, with housekeeping cores for half of the time. That is 183 µs of waiting for each fault that reached the pager.
+
+| | Share of faults | Each, µs | For each fault, µs |
+|---|---|---|---|
+| The quickest usual case, charged to every fault | All | 92 | 92 |
+| A fault from the pool takes more | 12% | 311 | 38 |
+| So does one from another core than its fault thread's | 20% | About 100 | 20 |
+| One that also loads prefetches, or wakes the loop or a worker | 19% | About 35 | 6 |
+| Minor faults | 4.6 for each | 4.1 | 19 |
+| Slow faults that the pager never got | | | 5 |
+| Waits of over 3 ms | | | 3 |
+
+The 92 µs are delivery 15, lookup 5, prefetcher 4.5, `pread` 6, the added latency with the binding 16, decryption 6, zstd 14, the copy 7, work after it 4, and the wake-up 14.
+Half of 0.1.0's stall would allow about 105 µs in all. The first row and the minor faults alone take more, so that aim needs fewer misses too.
+Through KVM, faults that the pager never got were 61% of the waiting. [451](451-leaving-hot-pages-mapped.md) remains the lead for those, and was not tried again.

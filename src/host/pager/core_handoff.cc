@@ -129,8 +129,10 @@ CoreHandoff::Binding::operator bool() const {
 
 void CoreHandoff::end() {
   awaited_.reset();
+  if (++faults_in_period_ < tuning::kMinFaultsPerRealTimePeriod && !is_too_busy_) return;
   const Time now = std::chrono::steady_clock::now();
   if (now >= period_began_ + tuning::kRealTimePeriod) {
+    faults_in_period_ = 0;
     // A wait for the pool takes no core from anyone, so only CPU time counts.
     const Duration busy = thread_cpu_time() - cpu_time_;
     cpu_time_ += busy;

@@ -101,6 +101,7 @@ class CoreHandoff {
   bool is_polling_ = false;
   bool is_too_busy_ = false;
   Time period_began_;
+  int faults_in_period_ = 0;
   Duration cpu_time_{};  // This thread's, when the period began.
 };
 

@@ -58,6 +58,9 @@ constexpr Duration kFaultPollTime = 300us;
 // The thread is real-time for one period if it was busy for less than this share of the last.
 constexpr Duration kRealTimePeriod = 20ms;
 constexpr double kMaxRealTimeShare = 0.5;
+// A period lasts for at least this many faults. Ending one takes two system calls, which a guest
+// that seldom faults would otherwise wait for each time.
+constexpr int kMinFaultsPerRealTimePeriod = 8;
 // Each takes a file descriptor.
 constexpr size_t kMaxFollowedThreads = 8;
 // Each core has a few workers, which come and go.

@@ -16,6 +16,7 @@
 #include "host/daemon/load_poll.h"
 #include "host/daemon/tuning.h"
 #include "host/daemon/vm_sockets.h"
+#include "host/pager/housekeeping_cores.h"
 #include "registry/registry.h"
 #include "rpc/server.h"
 
@@ -122,7 +123,9 @@ Result<> run_host(const HostConfig& config, const std::filesystem::path& config_
                                    std::move(*launch_socket));
 
   shard.start(shard_options(config, *secret, machine));
+  HousekeepingCores housekeeping;
   Scope background;
+  background.spawn(housekeeping.update_loop(loop));
   background.spawn(announce_when_serving(shard, config, config_file));
   background.spawn(feed_watchdog(loop, [&shard] { return shard.next_turn(); }));
   loop.run();

@@ -66,6 +66,20 @@ constexpr size_t kMaxFollowedThreads = 8;
 // Each core has a few workers, which come and go.
 constexpr size_t kMaxKnownKernelWorkers = 1024;
 
+// Housekeeping cores.
+
+// The background threads are kept on this many cores, if the daemon has at least the second number.
+constexpr int kHousekeepingCores = 4;
+constexpr int kMinCoresForHousekeeping = 16;
+// A burst has only those cores for up to twice this long. Idle time comes in steps of 10 ms.
+constexpr Duration kHousekeepingInterval = 100ms;
+// They must be idle for this share of the time, and the whole daemon may use only so many cores.
+// The steady load takes up to 1.6, and a storm 4 or more.
+constexpr double kMinHousekeepingIdleShare = 0.25;
+constexpr double kMaxDaemonCoresToConfine = 2.5;
+// Both must have held for this long.
+constexpr Duration kHousekeepingCalmTime = 1s;
+
 // Reports to the loop.
 
 // A report that can wait does so for this long, or until there are this many.

@@ -25,7 +25,20 @@ double usable_cores() {
   return limited ? std::min(cores, quota / period) : cores;
 }
 
-// By core, since the machine started.
+// Only the cores that this process may use count. The number of runnable threads would be simpler,
+// but includes many that have just gone to sleep.
+Duration idle_time() {
+  cpu_set_t allowed{};
+  ::sched_getaffinity(::getpid(), sizeof allowed, &allowed);
+  Duration total{};
+  for (const auto& [core, time] : idle_times()) {
+    if (CPU_ISSET(core, &allowed)) total += time;
+  }
+  return total / CPU_COUNT(&allowed);
+}
+
+}  // namespace
+
 std::map<int, Duration> idle_times() {
   const Duration tick = Duration(1s) / ::sysconf(_SC_CLK_TCK);
   std::map<int, Duration> times;
@@ -41,20 +54,6 @@ std::map<int, Duration> idle_times() {
   }
   return times;
 }
-
-// Only the cores that this process may use count. The number of runnable threads would be simpler,
-// but includes many that have just gone to sleep.
-Duration idle_time() {
-  cpu_set_t allowed{};
-  ::sched_getaffinity(::getpid(), sizeof allowed, &allowed);
-  Duration total{};
-  for (const auto& [core, time] : idle_times()) {
-    if (CPU_ISSET(core, &allowed)) total += time;
-  }
-  return total / CPU_COUNT(&allowed);
-}
-
-}  // namespace
 
 SpareCores::Cores SpareCores::this_machine() { return {usable_cores(), idle_time}; }
 

@@ -14,6 +14,9 @@
 
 namespace tierswap {
 
+// By core, since the machine started.
+std::map<int, Duration> idle_times();
+
 // It belongs to one thread.
 class SpareCores {
  public:

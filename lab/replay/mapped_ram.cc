@@ -7,6 +7,7 @@
 
 #include "attach/protocol.h"
 #include "replay/anonymous_memory.h"
+#include "base/trial.h"
 
 namespace tierswap {
 namespace {
@@ -23,6 +24,7 @@ class MappedRam : public Ram {
       : memory_(memory), recorder_(recorder), present_(memory), pages_(memory.size() / kPageSize) {}
 
   Page open(PageNo page, Op op) override {
+    core_ = sched_getcpu();
     opened_ = {.page = page, .written = op == Op::write, .before = pages_[page]};
     is_first_touch_ = opened_.before.seen == Seen::empty;
     if (opened_.written) pages_[page].is_dirty = true;
@@ -77,6 +79,7 @@ class MappedRam : public Ram {
   virtual uint64_t resident_bytes(uint64_t scanned) { return scanned; }
 
   std::span<char> memory_;
+  int core_ = 0;
   Recorder& recorder_;
 
  private:
@@ -127,6 +130,15 @@ class PagedRam final : public MappedRam {
   // A minor fault only maps a page again that the pager had unmapped.
   bool shows_swap_in(FaultCounter::Faults faults) const override { return faults.major; }
   WaitSteps explain_fault(Time from, Time until, bool is_first_touch) const override {
+    static FILE* log = std::getenv("TRIAL_LOG") ? fopen((std::getenv("TRIAL_LOG") + ("/" + std::to_string(getpid()))).c_str(), "w") : nullptr;
+    if (log && recorder_.clock().measures(until)) {
+      int64_t row[2 + trial::kMarks] = {from.time_since_epoch().count(), until.time_since_epoch().count()};
+      memcpy(row + 2, stamps_.as<char>(trial::kOffset), trial::kMarks * 8);
+      row[2 + trial::extra] = sched_getcpu();
+      if (trial::shared()[64] < row[1] - 20000000) trial::shared()[64] = row[1];
+      row[2 + 23] = core_;
+      fwrite(row, sizeof row, 1, log);
+    }
     return steps_of_fault(*stamps_.as<FaultStamps>(attach::kFaultStampsOffset), from, until,
                           is_first_touch);
   }

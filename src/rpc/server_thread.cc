@@ -1,5 +1,6 @@
 #include "rpc/server_thread.h"
 
+#include "base/trial.h"
 #include "base/limits.h"
 #include "base/versions.h"
 #include "rpc/request_codec.h"
@@ -73,9 +74,11 @@ void Server::Thread::acknowledge_progress(uint64_t session_id) {
 void Server::Thread::receive(uint64_t session_id, Bytes message) {
   const auto found = sessions_.find(session_id);
   if (found == sessions_.end()) return;
+  const auto began = trial::now();
   pb::Request request;
   const std::optional<uint64_t> parsed_bytes = parse_request(std::move(message), request);
   if (!parsed_bytes) return close(session_id);
+  if (request.has_read_segment() && !request.read_segment().uncached()) trial::shared()[0] = began;
   Session& session = found->second;
   session.heard = true;
   session.last_arrived = std::max(session.last_arrived, request.id());
@@ -132,6 +135,7 @@ void Server::Thread::send(uint64_t session_id, uint64_t id, pb::Reply reply) {
     reply = error_reply({Code::unreachable, "the answer is too large for a message"});
     reply.set_id(id);
   }
+  if (!reply.data().empty()) trial::shared()[1] = trial::now();
   found->second.connection.send(reply.SerializeAsString());
 }
 

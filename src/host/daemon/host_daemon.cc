@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "base/trial.h"
 #include "daemon/files.h"
 #include "daemon/key_updater.h"
 #include "daemon/mount_note.h"
@@ -91,7 +92,7 @@ Result<> run_host(const HostConfig& config, const std::filesystem::path& config_
   if (!boot) return fail(boot);
   const HostMachine machine{this_machine(config), take_over, *boot};
   raise_file_limit();
-  raise_priority(tuning::kHostNice);
+  raise_priority(tuning::kHostNice); trial::start(true);
   if (config.shield) shield_from_memory_pressure();
 
   LinuxLoop loop;

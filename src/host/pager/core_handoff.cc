@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/trial.h"
 #include "host/pager/tuning.h"
 #include "io/linux/cores.h"
 #include "io/linux/spare_cores.h"
@@ -43,7 +44,7 @@ void set_own_priority(int real_time_priority) {
 void restore(pid_t thread, const CoreHandoff::Pinned& pinned) {
   const cpu_set_t bound = only(pinned.core);
   cpu_set_t found{};
-  if (::sched_getaffinity(thread, sizeof found, &found) == 0 && CPU_EQUAL(&found, &bound))
+  if (::sched_getaffinity(thread, sizeof found, &found) == 0 && (CPU_EQUAL(&found, &bound) || (trial::bits & 7) == 6))
     ::sched_setaffinity(thread, sizeof pinned.affinity, &pinned.affinity);
 }
 
@@ -51,6 +52,7 @@ void restore(pid_t thread, const CoreHandoff::Pinned& pinned) {
 
 void CoreHandoff::start() {
   of_this_thread = this;
+  trial::marks = reinterpret_cast<int64_t*>((reinterpret_cast<uintptr_t>(&pinned_) & ~4095UL) + trial::kOffset);
   update_priority();
   read_allowed_cores();
   release_after_crash();
@@ -75,7 +77,17 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
   can_follow_ = false;
   awaited_.reset();
   if (!is_permitted_ || !may_be_real_time_) return;
-  if (may_bring_back(thread)) {
+  const int mode = trial::bits & 7;
+  thread_local int home = -1;
+  static std::atomic<int> count;
+  thread_local const int number = count++;
+  const int wanted = mode == 2 || mode == 3 || mode >= 6 ? trial::core(trial::host * 2) : mode >= 4 ? trial::core(trial::host * 2 + number % 2) : -1;
+  if (wanted != std::exchange(home, wanted)) {
+    if (home >= 0) trial::pin(home); else ::sched_setaffinity(0, sizeof allowed_, &allowed_);
+    trial::note(trial::remote, 2);
+  }
+  if (mode == 7) { can_follow_ = true; return; }
+  if ((mode >= 1 && mode <= 6 && thread == last_thread_ && is_real_time_) || may_bring_back(thread)) {
     --faults_until_check_;
     can_follow_ = true;
     own_core_ = ::sched_getcpu();
@@ -129,7 +141,7 @@ CoreHandoff::Binding::operator bool() const {
 
 void CoreHandoff::end() {
   awaited_.reset();
-  if (++faults_in_period_ < tuning::kMinFaultsPerRealTimePeriod && !is_too_busy_) return;
+  if (trial::on(13) && ++faults_in_period_ < tuning::kMinFaultsPerRealTimePeriod && !is_too_busy_) return;
   const Time now = std::chrono::steady_clock::now();
   if (now >= period_began_ + tuning::kRealTimePeriod) {
     faults_in_period_ = 0;
@@ -171,7 +183,8 @@ void CoreHandoff::bind(pid_t thread) {
   to_release_.core = own_core_;
   to_release_.since_boot = time_since_boot();
   pinned_ = to_release_;
-  const cpu_set_t here = only(own_core_);
+  cpu_set_t here = only(own_core_);
+  if ((trial::bits & 7) == 6) here = affinity, CPU_CLR(trial::core(0), &here), CPU_CLR(own_core_, &here);
   if (::sched_setaffinity(thread, sizeof here, &here) != 0 && errno == EPERM) is_permitted_ = false;
   if (::sched_getcpu() != own_core_) release();
 }
@@ -199,6 +212,7 @@ void CoreHandoff::read_allowed_cores() {
 }
 
 void CoreHandoff::move_to(int core) {
+  trial::marks[trial::remote] |= 1;
   read_allowed_cores();
   if (!CPU_ISSET(core, &allowed_)) return;
   const cpu_set_t there = only(core);

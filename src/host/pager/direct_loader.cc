@@ -1,10 +1,30 @@
 #include "host/pager/direct_loader.h"
 
+#include "base/trial.h"
 #include "base/rare_path.h"
 #include "host/pager/page_versions.h"
 #include "host/pager/tuning.h"
 
 namespace tierswap {
+
+struct Helper {
+  std::mutex mutex;
+  std::vector<Callback> jobs;
+  std::atomic<bool> any;
+  Helper() {
+    std::thread([this] {
+      pthread_setname_np(pthread_self(), "helper");
+      sched_param p{}; sched_setscheduler(0, SCHED_OTHER, &p); sched_setaffinity(0, sizeof trial::all, &trial::all);
+      for (std::vector<Callback> mine;; mine.clear()) {
+        if (any) { std::scoped_lock l(mutex); mine.swap(jobs); any = false; }
+        for (auto& job : mine) job();
+        const auto b = trial::bits_at(trial::now());
+        if (mine.empty()) !(b >> 9 & 1) ? trial::next_turn() : b >> 10 & 1 ? std::this_thread::sleep_for(200us) : std::this_thread::yield();
+      }
+    }).detach();
+  }
+  static void add(Callback job) { static Helper& h = *new Helper; std::scoped_lock l(h.mutex); h.jobs.push_back(std::move(job)); h.any = true; }
+};
 
 DirectLoader::DirectLoader(Loop& loop, WorkerScope& workers, GuestMemory& memory,
                            const MemoryBackend& backend, Frames& frames, Inbox& inbox,
@@ -40,7 +60,19 @@ void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
     } else if (batch.copies.empty()) {
       memory_.stamp(FaultStep::prefetch);
     }
-    if (is_hole) used += prefetcher_->on_miss(fault.page, prefetch_price_.get(), wanted);
+trial::mark(trial::added);
+    if (is_hole && trial::on(9)) {
+      Helper::add(workers_.guarded([this, page = fault.page] {
+        std::vector<PageNo> wanted;
+        { std::scoped_lock l(prefetcher_mutex_); prefetcher_->on_miss(page, prefetch_price_.get(), wanted); }
+        Batch batch{.began = loop_.now()};
+        prefetch(wanted, batch);
+        load(std::move(batch), [] {}, [] {});
+      }));
+    } else if (is_hole) {
+      std::scoped_lock l(prefetcher_mutex_);
+      used += prefetcher_->on_miss(fault.page, prefetch_price_.get(), wanted);
+    }
   }
   std::erase_if(wanted, [this](PageNo page) { return !may_prefetch(page); });
   if (used > 0 || !wanted.empty()) {
@@ -48,20 +80,21 @@ void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
     counts_.fetched += wanted.size();
     counts_.used += used;
   }
+trial::mark(trial::predicted);if (!batch.copies.empty()) trial::note(trial::tier, 1 + int(batch.copies[0].tier));
   if (!batch.copies.empty()) memory_.stamp(read_from(batch.copies[0].tier));
   // The pool's answers are on their way while the other pages are loaded.
   std::vector<PoolRead> pool_reads = ask_pool(batch);
-  prefetch(wanted, batch);
+trial::mark(trial::asked);  prefetch(wanted, batch);trial::mark(trial::queued);trial::note(trial::pages, batch.copies.size() + pool_reads.size());
   auto hand_off = [this, prepare = std::move(prepare)]() mutable {
     memory_.stamp(FaultStep::handoff);
-    prepare();
+    prepare();trial::mark(trial::moved);
     memory_.stamp(FaultStep::handoff_ended);
   };
   load(std::move(batch), std::move(hand_off), [] {});
   for (auto& [one, await] : pool_reads) {
     await(workers_.guarded([this, one = std::move(one)](Bytes record) mutable {
       if (record.empty()) rare_path<"pager: a direct read from the pool is not answered">();
-      one.copies[0].record = std::move(record);
+trial::mark(trial::pgot);      one.copies[0].record = std::move(record);
       load(std::move(one), [] {}, [] {});
     }));
   }
@@ -147,6 +180,7 @@ void DirectLoader::resume_prefetching() {
     if (prefetch_jobs_ >= jobs_needed) return;
     ++prefetch_jobs_;
   }
+  trial::note(trial::woke_worker, 1);
   workers_.post_to_worker([this] { prefetch_next_batch(); });
 }
 
@@ -200,7 +234,7 @@ void DirectLoader::load(Batch batch, Callback meanwhile, Callback then) {
     install(batch, reports);
     workers_.preemption_point(
         [this, reports = std::move(reports), then = std::move(then)]() mutable {
-          post(reports);
+          post(reports);trial::mark(trial::posted);
           then();
         });
   });
@@ -213,9 +247,10 @@ void DirectLoader::read(Batch& batch, Callback meanwhile) {
   reader_.read_here(batch.copies, [&] {
     meanwhile();
     if (are_local_reads_short_) memory_.announce({batch.copies[0].page, 1});
+    if ((trial::bits & 7) == 7) memory_.wake({batch.copies[0].page, 1});
     idle_from = loop_.now();
   });
-  are_local_reads_short_ = loop_.now() < idle_from + tuning::kMaxReadTimeAfterAnnouncing;
+  are_local_reads_short_ = loop_.now() < idle_from + (trial::on(11) ? 250us : tuning::kMaxReadTimeAfterAnnouncing);
 }
 
 void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& reports) {
@@ -230,6 +265,7 @@ void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& repor
   // Faults come first in a batch.
   const bool serves_fault = !readable.empty() && batch.needs[readable[0]] != Need::prefetch;
   if (serves_fault) memory_.stamp(FaultStep::unpack);
+  if (serves_fault) trial::mark(trial::opened), trial::note(trial::form, int(batch.copies[readable[0]].contents->form()));
   std::ranges::sort(readable, {}, [&](size_t i) { return batch.copies[i].page; });
   const auto bytes = std::make_unique_for_overwrite<char[]>(readable.size() * kPageSize);
   const auto page_at = [&](size_t at) {
@@ -242,7 +278,7 @@ void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& repor
     if (at + 1 < readable.size() && batch.copies[readable[at + 1]].page == copy.page + 1) continue;
     const ByteView run(page_at(run_start).data(), (at + 1 - run_start) * kPageSize);
     if (serves_fault && run_start == 0) memory_.stamp(FaultStep::install);
-    const Result<> installed = memory_.install(batch.copies[readable[run_start]].page, run);
+trial::mark(trial::unpacked);    const Result<> installed = memory_.install(batch.copies[readable[run_start]].page, run);
     if (!installed) return reports.push_back(installed.error());
     run_start = at + 1;
   }

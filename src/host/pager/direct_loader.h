@@ -71,6 +71,7 @@ class DirectLoader final : public GuestMemory::Observer {
   std::atomic<int64_t> low_watermark_ = 0;
   std::atomic<int64_t> reserved_frames_ = 0;  // For faults: prefetches leave them vacant.
 
+  std::mutex prefetcher_mutex_;
   mutable std::mutex mutex_;  // For the rest.
   std::deque<PageNo> to_prefetch_;
   uint32_t prefetch_jobs_ = 0;

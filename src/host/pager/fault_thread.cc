@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/eventfd.h>
 
+#include "base/trial.h"
 #include "host/pager/tuning.h"
 #include "io/linux/fibers.h"
 #include "io/linux/spare_cores.h"
@@ -40,7 +41,7 @@ Result<> FaultThread::run(const std::stop_token& closed) {
   });
   for (;;) {
     Waits waits{{{closing_.get(), POLLIN, 0}, {faults_.fd(), POLLIN, 0}}};
-    await(waits);
+    await(waits); trial::begin();
     if (waits[0].revents != 0) return {};
     // A userfaultfd in blocking mode always polls with an error, which would make this loop spin.
     if ((waits[1].revents & POLLERR) != 0) {
@@ -68,7 +69,7 @@ void FaultThread::await(Waits& waits) {
 Result<> FaultThread::serve() {
   std::array<uffd_msg, tuning::kMaxFaultsAtOnce> buffer;
   const Result<std::span<uffd_msg>> read = faults_.read(buffer);
-  if (!read) return fail(read);
+trial::mark(trial::read);  if (!read) return fail(read);
   const std::span events = *read;
   if (events.empty()) return {};
   std::array<Fault, tuning::kMaxFaultsAtOnce> faults;
@@ -86,7 +87,7 @@ Result<> FaultThread::serve() {
   const auto thread = static_cast<pid_t>(events[0].arg.pagefault.feat.ptid);
   observer_.on_faults(std::span(faults).first(events.size()),
                       [&] { handoff_.begin(thread, faults[0].page); });
-  handoff_.end();
+  handoff_.end();trial::mark(trial::ended);
   return {};
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/trial.h"
 #include "host/pager/thread_stat.h"
 #include "host/pager/tuning.h"
 #include "io/linux/spare_cores.h"
@@ -43,7 +44,7 @@ HousekeepingCores::HousekeepingCores(int count, int min_allowed, std::function<U
 Task<> HousekeepingCores::update_loop(Loop& loop) {
   for (;;) {
     update(loop.now());
-    co_await loop.sleep(tuning::kHousekeepingInterval);
+    co_await loop.sleep(Duration(trial::kTurn / 2 - trial::now() % (trial::kTurn / 2)));
   }
 }
 
@@ -58,8 +59,9 @@ void HousekeepingCores::update(Time now) {
   const cpu_set_t few = last_of(allowed, count_);
   if (!has_room(few, now)) confine_from_ = now + tuning::kHousekeepingCalmTime;
   const bool are_threads_new = list_threads();
-  const bool confines = !is_small && now >= confine_from_ &&
+  const bool confines = trial::bits_at(trial::now()) >> 12 & 1 && !is_small && now >= confine_from_ &&
                         std::ranges::count(threads_, kFaultThread, &Thread::name) > 0;
+  if (trial::shared()[64] > trial::now() - 100000000) ++trial::shared()[200 + (now >= confine_from_)];
   const bool has_changed =
       confines != is_confined_ || are_threads_new || !CPU_EQUAL(&allowed, &allowed_);
   allowed_ = allowed;

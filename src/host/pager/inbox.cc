@@ -1,5 +1,6 @@
 #include "host/pager/inbox.h"
 
+#include "base/trial.h"
 #include "host/pager/tuning.h"
 
 namespace tierswap {
@@ -17,6 +18,7 @@ void Inbox::post(std::span<const Report> reports, bool urgent) {
     const bool can_wait = !urgent && timer_runs && reports_.size() < tuning::kInboxBatchReports;
     if (can_wait || std::exchange(loop_was_woken_, true)) return;
   }
+  trial::note(trial::woke_loop, 1);
   workers_.post_to_loop([this] {
     deliver();
     woken_.notify();

@@ -11,6 +11,7 @@
 #include <random>
 #include <thread>
 
+#include "base/trial.h"
 #include "host/pager/tuning.h"
 
 namespace tierswap {
@@ -283,7 +284,7 @@ Result<> LinuxGuestMemory::fill(PageNo first, ByteView contents, bool is_protect
     if (may_be_whole(range_around(part.first))) const std::scoped_lock wait(punching_);
   });
   announce(pages);
-  return faults_.copy(first, contents, is_protected);
+trial::mark(trial::bound);auto copied = faults_.copy(first, contents, is_protected);trial::mark(trial::copied);return copied;
 }
 
 void LinuxGuestMemory::announce(PageRange pages) {

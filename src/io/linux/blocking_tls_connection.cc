@@ -1,9 +1,11 @@
 #include "io/linux/blocking_tls_connection.h"
 
 #include <openssl/err.h>
+#include <poll.h>
 
 #include <boost/endian/conversion.hpp>
 
+#include "base/trial.h"
 #include "io/linux/fd.h"
 #include "io/linux/fibers.h"
 
@@ -43,7 +45,13 @@ class BlockingTlsConnection final : public BlockingConnection {
   void receive(Time deadline, OnMessage then) override {
     std::optional<Bytes> message = take_message();
     for (bool is_late = false; !message && is_open() && !is_late; is_late = now() >= deadline) {
+      if (trial::on(8) && sched_getscheduler(0) == SCHED_FIFO) {
+        sched_param p{}; sched_setscheduler(0, SCHED_OTHER, &p);
+        for (pollfd f{socket_.get(), POLLIN, 0}; ::poll(&f, 1, 0) == 0 && now() < deadline;) sched_yield();
+        p.sched_priority = 2; sched_setscheduler(0, SCHED_FIFO, &p);
+      } else
       wait_for({.readable = socket_.get(), .until = deadline});
+      trial::mark(trial::pwoke);trial::note(trial::nrecv, trial::shared()[0]); trial::note(trial::nsend, trial::shared()[1]);
       read_socket();
       message = take_message();
     }

@@ -8,6 +8,7 @@
 
 #include <atomic>
 
+#include "base/trial.h"
 #include "base/limits.h"
 #include "base/task.h"
 #include "io/linux/block_device.h"
@@ -125,6 +126,7 @@ class NvmFile final : public Nvm {
       const bool may_use_cache = cache == Cache::may_answer;
       const Promise<Result<Bytes>> promise;
       if (auto cached = may_use_cache ? read_cached(offset, length) : std::nullopt) {
+        if (trial::bits_at(trial::now()) >> 7 & 1) { add_read_latency([] {}); promise.set(std::move(*cached)); } else
         answer(loop, promise, std::move(*cached), options_.read_latency);
       } else if (const auto& ring = may_use_cache ? buffered : uncached) {
         read_by_ring(loop, *ring, {offset, length, may_use_cache ? sector_size_ : kPageSize},
@@ -149,7 +151,7 @@ class NvmFile final : public Nvm {
     if (!were_read) {
       uncached[0]->data = read_blocking(uncached[0]->offset, uncached[0]->length).value_or(Bytes());
     }
-    add_read_latency(std::move(meanwhile));
+trial::mark(trial::pread);    add_read_latency(std::move(meanwhile));trial::mark(trial::waited);
   }
 
   // What the batch leaves out is read singly: io_uring may be missing, or the last page short.
@@ -273,6 +275,11 @@ class NvmFile final : public Nvm {
   std::optional<Bytes> read_cached(uint64_t offset, uint64_t length) const {
     if (options_.direct || length > kMaxShortReadBytes) return std::nullopt;
     Bytes bytes(length, '\0');
+    if (trial::on(6)) {
+      static char* all = (char*)mmap(0, size(), PROT_READ, MAP_SHARED | MAP_POPULATE, file_.get(), 0);
+      __builtin_memcpy(bytes.data(), all + offset, length);
+      return bytes;
+    }
     const iovec into{bytes.data(), length};
     const ssize_t got = ::preadv2(file_.get(), &into, 1, static_cast<off_t>(offset), RWF_NOWAIT);
     if (std::cmp_not_equal(got, length)) return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/trial.h"
 #include "daemon/files.h"
 #include "daemon/key_updater.h"
 #include "daemon/mount_note.h"
@@ -81,7 +82,7 @@ Result<> run_pool_node(const PoolNodeConfig& config) {
   if (!lock) return fail(lock);
   if (Result<> mounted = check_mount(config); !mounted) return mounted;
   raise_file_limit();
-  raise_priority(tuning::kPoolNodeNice);
+  raise_priority(tuning::kPoolNodeNice); trial::start(false);
 
   LinuxLoop loop;
   const Result<RealMachine> real =

@@ -102,10 +102,12 @@ TEST(Streaming, AGuestCanBeCopiedWhileNoneOfItsPagesCanBeSaved) {
   CopiedGuest run;
   run.memory->stop_khugepaged();  // A page that stays in a huge one would keep its frame.
   run.run(run.touch_all(0, 1));
-  const uint64_t swap_outs = run.status().swap_outs();
+  const pb::VmStatus before = run.status();
   run.host.computer().disk.write_latency = 1h;
   run.run(run.touch_all(Memory::kCopier));
-  EXPECT_EQ(run.status().swap_outs(), swap_outs);
+  // Only a page that has come in meanwhile can leave, since it needs no write.
+  EXPECT_LE(run.status().swap_outs() - before.swap_outs(),
+            run.status().swap_ins() - before.swap_ins());
 }
 
 TEST(Streaming, AGuestWithTheSmallestQuotaIsCopiedAndLoadedWithoutARefusal) {

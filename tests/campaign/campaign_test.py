@@ -161,6 +161,13 @@ class DoctoredHistories(unittest.TestCase):
         for elsewhere in "host/1", "pool/0", "etcd/0":
             self.assertEqual(self.broken(read(1, 5, 50), faults=spans("down", [elsewhere])), "P24")
 
+    def test_a_restored_etcd_is_no_record_while_a_pool_node_is_unheard(self) -> None:
+        refused, restored = write(2, 10, 21, ENOSPC), status(20, problems=[dict(code="ETCD_RESTORED", node="host/0")])
+        self.assertEqual(self.broken(refused, events=[restored], faults=spans("down", POOL[:2])), "")
+        self.assertEqual(self.broken(refused, events=[restored], faults=spans("down", POOL[:1])), "P16")
+        self.assertEqual(self.broken(refused, events=[restored]), "P16")
+        self.assertEqual(self.broken(refused, faults=spans("down", POOL[:2])), "P16")
+
     def test_guests(self):
         stopped = guest(code=1, said=["page 7 is lost"])
         self.assertEqual(self.broken(events=[guest(said=["WRONG page 1"]), loss(6)]), "P53")

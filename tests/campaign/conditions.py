@@ -23,6 +23,8 @@ class Conditions:
         self.hosts = {f"host/{number}": settings for number, settings in enumerate(self.plan["hosts"])}
         self.pool = sorted({span.node for span in history.spans if span.node.startswith("pool")})
         self.reach = {}
+        self.shown_restored = [(problem["node"], sample["began"]) for sample in self.events["status"]
+                               for problem in sample["status"]["problems"] if problem["code"] == "ETCD_RESTORED"]
 
     def during(self, kinds, node, start, end, other=None):
         spans = (span for kind in kinds for span in self.spans.get((kind, node, other), ()))
@@ -38,7 +40,14 @@ class Conditions:
     def apart(self, a, b, t):
         return self.during(["cut"], a, t - NOTICE_S, t, b) + self.during(["cut"], b, t - NOTICE_S, t, a)
 
+    def doubts_etcd(self, node: str, t: float) -> bool:
+        """A restored etcd counts only once the node has heard the whole pool. That is a reason only while `status` says so."""
+        is_shown = any(shown == node and t - NOTICE_S <= at <= t for shown, at in self.shown_restored)
+        return is_shown and any(self.away(other, t) or self.apart(node, other, t) for other in self.unretired(t))
+
     def has_etcd(self, node, t):
+        if self.doubts_etcd(node, t):
+            return False
         up = [member for member in ETCD if not self.away(member, t) and not self.away(member, t - NOTICE_S)]
         return any(not self.apart(a, b, t) and not self.apart(node, a, t) for a, b in itertools.permutations(up, 2))
 

@@ -68,6 +68,7 @@ Task<uint32_t> CheckedVm::write(std::vector<PageNo> pages, Time deadline) {
 
   uint32_t stored = 0;
   while (stored < pages.size()) {
+    const Time began = loop_.now();
     const Result<size_t> more =
         co_await backend_.batches.swap_out(std::span(sealed).subspan(stored), deadline);
     if (!more) {
@@ -75,6 +76,7 @@ Task<uint32_t> CheckedVm::write(std::vector<PageNo> pages, Time deadline) {
       break;
     }
     stored += *more;
+    if (deadline != kNever) deadline += loop_.now() - began;  // As the pager and NBD renew theirs.
   }
   for (const PageNo page : std::span(pages).first(stored)) pages_[page].holds = write_no;
   for (const PageNo page : pages) pages_[page].is_busy = false;

@@ -246,10 +246,11 @@ void Evictor::start_write(std::vector<SealedPage> pages, Time chosen) {
   write_began_.notify();
 }
 
+// Storing a part is progress, so the rest has the whole timeout again.
 Task<> Evictor::store(std::vector<SealedPage>& pages, Time chosen) {
-  const Time deadline = loop_.now() + tuning::kPagerWriteTimeout;
   const bool waits_for_pool = backpressure_.is_in_pool(pages[0].page);
   while (!pages.empty()) {
+    const Time deadline = loop_.now() + tuning::kPagerWriteTimeout;
     const Result<size_t> stored = co_await writer_.swap_out(pages, deadline);
     const size_t ended = stored.value_or(pages.size());
     const Duration took = loop_.now() - chosen;

@@ -98,9 +98,12 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
     for (const SealedPage& one : pages) {
       if (slow.contains(one.page)) unreachable_.insert(one.page);
     }
+    if (const auto rest = rest_left_at_.extract(pages[0].version))
+      timeouts_of_rests.push_back(deadline - rest.mapped());
     if (write_time > Duration()) co_await loop_.sleep(write_time);
     const Result<> first = co_await store(pages[0], deadline);
     if (!first) co_return fail(first);
+    if (pages.size() > 1) rest_left_at_[pages[1].version] = loop_.now();
     co_return 1;
   }
 
@@ -169,6 +172,7 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   bool drops_swap_cache_copies = false;
   bool overloaded = false;
   Duration write_time{};
+  std::vector<Duration> timeouts_of_rests;  // Of batches, from when a part had been stored.
   uint64_t written = 0;
   uint64_t direct_reads = 0;
   PrefetchCounts prefetches;
@@ -181,6 +185,7 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
 
  private:
   Loop& loop_;
+  std::map<Version, Time> rest_left_at_;
   uint64_t guest_ = 1;
   std::atomic<uint64_t> last_version_ = 0;
   MemoryBudget budget_{loop_, Sharing::none};

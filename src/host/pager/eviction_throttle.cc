@@ -13,18 +13,14 @@ uint32_t max_spare_at(uint32_t resident_limit) {
 
 }  // namespace
 
-void Headroom::on_frame_taken(Time when, Duration swap_out, uint32_t resident_limit) {
+void Headroom::on_frame_taken(Time when, Duration swap_out) {
   const Time now = std::max(when, last_);
   const double quiet = seconds(now - std::exchange(last_, now));
   const Duration burst_time =
       std::clamp(2 * swap_out, tuning::kMinFaultBurstTime, tuning::kMaxFaultBurstTime);
   is_slow_ = swap_out >= tuning::kSlowSwapOutTime;
   burst_ = burst_ * std::exp(-quiet / seconds(burst_time)) + 1;
-  const double bound = std::max<double>(
-      std::max(tuning::kLeastFaultBurstBound, resident_limit / tuning::kLimitPerFaultBurst),
-      tuning::kMaxFaultBurstRate * seconds(burst_time));
-  peak_ = std::max(std::min(burst_, bound),
-                   peak_ * std::exp(-quiet / seconds(tuning::kFaultBurstDecayTime)));
+  peak_ = std::max(burst_, peak_ * std::exp(-quiet / seconds(tuning::kFaultBurstDecayTime)));
 }
 
 uint32_t Headroom::low(uint32_t max_frames) const {

@@ -13,7 +13,7 @@ namespace tierswap {
 class Headroom {
  public:
   // A burst is all the demand during one swap-out, which under overload is a long time.
-  void on_frame_taken(Time when, Duration swap_out, uint32_t resident_limit);
+  void on_frame_taken(Time when, Duration swap_out);
 
   // Watermarks: eviction starts below `low` and goes on to `high`, so that it works in batches.
   uint32_t low(uint32_t max_frames) const;
@@ -39,9 +39,7 @@ class EvictionThrottle {
   EvictionThrottle(const EvictionThrottle&) = delete;
   ~EvictionThrottle() { window_.on_ended(victims_); }
 
-  void on_frame_taken(Time when) {
-    headroom_.on_frame_taken(when, typical_swap_out(), frames_.limit());
-  }
+  void on_frame_taken(Time when) { headroom_.on_frame_taken(when, typical_swap_out()); }
   void set_frames_awaited(uint32_t pages) { awaited_ = pages; }
   void on_victims_chosen(uint32_t pages);
   void on_swap_out(Duration took);

@@ -155,12 +155,6 @@ constexpr uint32_t kMinEvictionBatchPages = 32;
 // Demand counts as one burst for twice the time of a swap-out, but within these bounds.
 constexpr Duration kMinFaultBurstTime = 10ms;
 constexpr Duration kMaxFaultBurstTime = 3s;
-// The frames that are vacant when a burst ends have pushed as many pages on to the pool, for good.
-// So a burst counts only up to the largest of these: a window of prefetches, this part of the
-// resident limit, and the demand of a guest in Kestrel's storm, in frames a second (journal/453).
-constexpr uint32_t kLeastFaultBurstBound = 256;
-constexpr uint32_t kLimitPerFaultBurst = 256;
-constexpr double kMaxFaultBurstRate = 5000;
 // Evictions usually start once half of the greatest headroom has been used. While swap-outs take
 // this long, the other half would not last until they end, so they start after an eighth.
 constexpr Duration kSlowSwapOutTime = 100ms;

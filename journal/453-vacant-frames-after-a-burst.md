@@ -45,7 +45,7 @@ Simulated, with quick warm-ups. Each cell has the stall in %, the faults from th
 |---|---|---|
 | Before | 1.12; 6,400; 285; 1,047 | 0.67; 4,400; 70; 3,200 |
 | Bursts are forgotten in 3 s, not 10 | 1.07; 5,300; 309; 972 | |
-| **A burst counts for at most 256 frames** | 0.99; 3,000; 319; 887 | 0.58; 2,400; 99; 3,067 |
+| The bound: a burst counts for at most 256 frames | 0.99; 3,000; 319; 887 | 0.58; 2,400; 99; 3,067 |
 | No haste at any rate, and the coldest 15% | 1.00; 3,100; 287; 1,031 | 0.54; 1,600; 118; 3,255 |
 | Both | 0.93; 1,700; 317; 900 | 0.53; 1,700; 129; 3,115 |
 
@@ -56,13 +56,16 @@ On processes, on the idle VM, in single runs. `servers` had one host, and it and
 | | `servers`: stall; pool faults; MiB demoted | `vms` | `surge`: storming guests' stall | `flat-out`: swap-outs |
 |---|---|---|---|---|
 | Before | 1.26; 3,800; 141 | | | 1,162,000 |
-| **The bound** | 1.17; 2,200; 100 | 1.36; 3,600; 586 | 24.5% | 872,000 |
+| The bound | 1.17; 2,200; 100 | 1.36; 3,600; 586 | 24.5% | 872,000 |
 | Both | 1.15; 1,100; 93 | 1.10; 1,800; 481 | 49% | |
 
 ## The choice
 
-Only the bound is kept. It rises to 1/256 of the resident limit, so a guest of Kestrel's size is unchanged: its vacant frames were always few. It also rises to what 5,000 faults a second need, so slow syncs and Kestrel's storm are covered as before.
+Nothing is kept. The bound is the commit "Try keeping few frames vacant after a small guest's burst". It rose to 1/256 of the resident limit, and to what 5,000 faults a second need.
 
-It costs small guests that run flat out a quarter of their rate. Writes after the warm-up rise by 12 to 41%, because fewer were made ahead during it, and their total falls.
+An independent review refused it. Its gain of 7% rests on one pair of runs, and a guest of Kestrel's size does not get it, since its vacant frames were always few. Small guests that run flat out lose a quarter of their rate.
+Writes after the warm-up rise by 12 to 41%, although their total falls. And `surge` was not run without it on that machine.
+
+So about two fifths of the pool faults of `servers` come from its guests' small size.
 
 Demoting without haste would halve the pool's faults again, but a real storm then stalls twice as much. The next thing to try is haste only once a burst has lasted some seconds.

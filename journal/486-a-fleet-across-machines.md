@@ -80,18 +80,33 @@ A hundred of the 400 hosts storm for 45 s. After 10 s a node is cut off and lose
 |---|---|---|---|---|
 | 100; 1,024 (C) | 1.00 | 82 ms | 1.65 s, against an aim of 1 | |
 | 500; 8,192 (C) | All reads, 0.37 of the changes, and almost none of the storm | 389 ms | 51 s | 2,317 pages |
+| The same after the mend below (D) | All reads, 0.20 of the changes, and almost none of the storm | 150 ms | 50 s | None |
 
-The node served again after 6 and 7 s. The second row is a sixteenth of Kestrel's storm, and offers a node 0.5 GB/s. The load is an open loop, so its waits include a queue of a second's offered pages, which real guests do not build.
+The node served again 6 to 10 s after its start. The second row is a sixteenth of Kestrel's storm, and offers a node 0.5 GB/s. The load is an open loop, so its waits include a queue of a second's offered pages, which real guests do not build.
 A first run, on B, did half of its storm, because a small host's ring of pages was never freed. That was the generator's bug. Its longest read took 74 ms.
 
 **The refusals were beside free room.** The first guess was that slow uploads had run down the no-progress timer. A build that logged that timer showed that it never came near its end.
-But the rest of a partly stored batch kept the batch's deadline. Once that had passed, its timeout was 1 ms. The pager did the same as the generator, and both now renew it.
+But the rest of a partly stored batch kept the batch's deadline. Once that had passed, its timeout was 1 ms. The pager did the same as the generator, and both now renew it. A first repeat measured nothing, because its hosts were not filled by its start.
+
+In that overload a host stored 390 and 270 pages a second, which is less than the steady 500. The lost node and its repair take a part of that, and so may the closed windows. They were not told apart.
 
 ### 1,000 hosts on 20 nodes
 
 With 320 hosts admitting VMs at once, etcd's members of four cores stopped answering in time, and 34 of the 40 generators' machines gave up. At 400 hosts, 128 at once had worked. Each admission reads the list of pool nodes, so it costs more in a larger pool.
 Grants, inventories and drops go to every node, so that part of a host's cost grows with the pool too. With eight nodes they are 16 of its 610 requests a second.
-Two questions remain for separate machines: is anything still refused in that overload, and is a host's cost flat up to 1,000 hosts on 20 nodes, once etcd has eight cores?
+With eight cores for each member, and 200 hosts admitting at once, all 30,000 VMs were admitted and filled in under a minute. This is one run (D).
+
+| | 400 hosts on 8 nodes, new reader | 1,000 on 20 |
+|---|---|---|
+| Reads done; changes done | 1.00; 0.43 to 1.00 | 1.00; 0.35 |
+| Read p99; longest | 33 to 94; 568 ms | 224; 815 ms |
+| Cores a node | 2.4 to 2.7 | 2.75 |
+| Its busiest thread | 51 to 57% | 67% |
+| Its tunnel | Up to 89% busy | 84 to 94% |
+| Cores an etcd member | 1.2 to 1.3 | 2.6 |
+| A host's grants and pings a second | 11 to 15 | 33 |
+
+So a host's cost is nearly flat: about a sixth more than in the run of 400 that stored as much. Nothing was refused. Nodes with under 8 GiB of room, as these had, are asked for grants ten times as often as large ones.
 
 ## Beside refills, on one machine
 

@@ -25,7 +25,7 @@ They ran on 063d5b6e, side by side on ten cores that were over 90% busy, with th
 | `TargetStartedByHand`, `RemovalBesideAFailedDisk` | The commands called running nodes silent. One attempt could use up all their patience. Stopping a command for 4 s gave the same messages, and `pool rm --force` then retired a running node without having the other copies read | Always a second attempt. A paused node now costs these commands 4 s a round, not 2 |
 | `old_kernel_test` | It needs 110 to 130 s of CPU on a loaded machine. Both failures had got about 100 when the one wait of 360 s ended | Six shards, each with that wait |
 | `keys_test` | A warning had a new name | Already mended, in 063d5b6e |
-| `PagedTargetLosesItsDisk` | Unknown. No log of the failure was kept, and five logs show passes | None |
+| `PagedTargetLosesItsDisk` | Unknown. No log of the failure was kept, and ten more runs on busy cores passed | None |
 | `drives.Nodes`, on both kernels | The test connected before the restarted daemon listened | It waits |
 | `changed_limit` | It gave a limit as a bare number under 262,144, which commands now refuse. A wrong guess was a race with the guest's attach; the scenario had dropped the command's message | A unit, and the message |
 | `uneven_hosts` | N942. Its 1,327 refusals of 10 s also made the writer time out, which was not among the bug's listed signs | It is now. While N942 shows, the audit exits with 77 |
@@ -41,6 +41,25 @@ Each new guard hides the loss of an older one from a check of pages alone. The o
 | `any-secret-is-taken` | With the wrong secret, the start waits for ever in its recovery. That shows as no progress | The script expects the host to name the secret |
 | `claim-ignores-the-count` | The guest's versions stop it at its first stale page | The script expects the claim to be refused |
 | `recovery-trusts-a-node-that-lost-data` | Its rule went with the old protocol | It plants the successor: the node keeps its disk id |
+
+## The second runs, on 47f34e76
+
+`make test-kernels` passed whole, and all 80 planted bugs were caught, the slowest at seed 287. Six scenarios of the audit beside two emulated machines were too many for twelve cores: many took twice as long, and two timed out.
+Each of those was then played by two builds side by side.
+
+| Scenario | Finding |
+|---|---|
+| `full_of_all_sizes` | 063d5b6e and the later build filled the tiers equally fast, and both passed. The failed run had about a fifth of that rate |
+| `flooding_neighbour` | Both passed, but the neighbour's writes took 30 s and 90 s. So load was only half of the cause |
+
+| Build | Seconds for a neighbour's 512 one-page writes beside two flooding disks |
+|---|---|
+| 063d5b6e | 1.0 to 2.5 |
+| The later build | 2.4 to 7.0 |
+| That without the pacer's change, 9d650ed9, which was the first guess | 2.0 to 6.2 |
+| That without swapping out adjacent pages together, 29a30067 | 1.1 to 2.2 |
+
+Three clusters shared eight cores, and each build gave at least eight samples. Why that change slows the neighbour was not traced.
 
 ## Reviews of four earlier changes to checks
 

@@ -2,6 +2,8 @@
 // reach.
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "format/plain.h"
 #include "sim/run/test_script.h"
 
@@ -12,13 +14,14 @@ constexpr uint32_t kPages = 512;
 
 // One guest, about half of whose pages are in the pool.
 struct PooledGuest : PagingHost {
-  explicit PooledGuest(uint32_t pool_nodes = 3, uint64_t seed = 1)
+  explicit PooledGuest(uint32_t pool_nodes = 3, uint64_t host_nvm_bytes = kMiB)
       : PagingHost({.pool_nodes = pool_nodes,
                     .dram_bytes = 0,
+                    .host_nvm_bytes = host_nvm_bytes,
                     .pool_nvm_bytes = 8 * kMiB,
                     .policy = "heat",
                     .sharing = Sharing::none},
-                   seed, kPages, kPages, {.dense = 1, .fullness = 1, .resident_pages = 64}) {
+                   1, kPages, kPages, {.dense = 1, .fullness = 1, .resident_pages = 64}) {
     heal();
   }
 
@@ -39,13 +42,14 @@ struct PooledGuest : PagingHost {
     for (size_t at = 0; (at = image.find(page_and_vm, at + 1)) != Bytes::npos;) found.push_back(at);
     return found;
   }
-  // Afterwards every page is resident, and some still have their copies in the pool.
-  void take_in_all_pages() {
+  // Afterwards every page is resident, and some still have their copies in that tier.
+  void take_in_all_pages(bool (PageLocation::*is_in_tier)() const = &PageLocation::in_pool) {
     guest(0).set_limits({.entitlement = kPages}, false);
     ASSERT_TRUE(touch_all(20s));
     world.run_for(1s);
     ASSERT_EQ(memory->held_pages(), kPages);
-    ASSERT_GT(host.shard().status().vms(0).pool_pages(), 0);
+    ASSERT_TRUE(std::ranges::any_of(std::views::iota(0u, kPages), is_in_tier,
+                                    [this](PageNo page) { return location_of(page); }));
   }
   // Returns whether the guest has accessed all of its pages in that time.
   bool touch_all(Duration limit, bool writes = false, PageNo first = 0) {
@@ -220,33 +224,28 @@ TEST(GuestPage, AnUnchangedPageIsWrittenAgainIfItsCopiesHaveGoneBadUnnoticed) {
 // so are the few whose copies it is dropping or moving at that moment.
 TEST(GuestPage, UnchangedPagesWithGoodCopiesAreNotWrittenAgain) {
   for (const auto is_in_tier : {&PageLocation::is_local, &PageLocation::in_pool}) {
-    int64_t evicted = 0;
-    int64_t kept = 0;
-    // Few local copies last until their pages are evicted, and in some runs none does.
-    for (uint64_t seed = 1; evicted <= 64; ++seed) {
-      ASSERT_LE(seed, 256);
-      PooledGuest run(3, seed);
-      run.take_in_all_pages();
-      std::map<PageNo, Version> versions;
-      for (PageNo page = 0; page < kPages; ++page) {
-        if ((run.location_of(page).*is_in_tier)()) versions[page] = run.memory->noted_version(page);
-      }
-      const auto has_lost_its_copy = [&](const auto& entry) {
-        const PageLocation location = run.location_of(entry.first);
-        return !location.is_local() && !location.in_pool();
-      };
-      run.guest(0).set_limits({.entitlement = 16}, false);
-      ASSERT_TRUE(run.world.run_until([&] {
-        std::erase_if(versions, has_lost_its_copy);
-        return run.memory->held_pages() <= 16;
-      }));
-      std::erase_if(versions,
-                    [&](const auto& entry) { return !run.memory->is_saved(entry.first); });
-      evicted += std::ssize(versions);
-      kept += std::ranges::count_if(versions, [&](const auto& before) {
-        return run.memory->noted_version(before.first) == before.second;
-      });
+    // Local copies last only where NVM has room for them.
+    PooledGuest run(3, is_in_tier == &PageLocation::is_local ? 8 * kMiB : kMiB);
+    run.take_in_all_pages(is_in_tier);
+    std::map<PageNo, Version> versions;
+    for (PageNo page = 0; page < kPages; ++page) {
+      if ((run.location_of(page).*is_in_tier)()) versions[page] = run.memory->noted_version(page);
     }
+    const auto has_lost_its_copy = [&](const auto& entry) {
+      const PageLocation location = run.location_of(entry.first);
+      return !location.is_local() && !location.in_pool();
+    };
+    run.guest(0).set_limits({.entitlement = 16}, false);
+    ASSERT_TRUE(run.world.run_until([&] {
+      std::erase_if(versions, has_lost_its_copy);
+      return run.memory->held_pages() <= 16;
+    }));
+    std::erase_if(versions, [&](const auto& entry) { return !run.memory->is_saved(entry.first); });
+    const int64_t evicted = std::ssize(versions);
+    EXPECT_GT(evicted, 64);
+    const int64_t kept = std::ranges::count_if(versions, [&](const auto& before) {
+      return run.memory->noted_version(before.first) == before.second;
+    });
     EXPECT_GT(kept, evicted * 3 / 4);
   }
 }

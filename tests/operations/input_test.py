@@ -1,5 +1,6 @@
 """Input as people type it works, or is refused with its cause and changes nothing."""
 
+import re
 import tempfile
 import tomllib
 import unittest
@@ -23,6 +24,14 @@ class Machines(unittest.TestCase):
 
     def admin(self) -> dict[str, Any]:
         return tomllib.loads((self.folder / "admin.toml").read_text())
+
+    def test_folders_that_were_named_by_hand_are_not_inherited(self) -> None:
+        self.init()
+        config = self.folder / "config/host0/host.toml"
+        config.write_text(re.sub(r"(?m)^(data|runtime) = .*", r"\1 = '/srv/host0-\1'", config.read_text()))
+        added = self.add("host", "--machine=127.0.1.2")
+        self.assertEqual(added.returncode, 0, added.stderr)
+        self.assertNotIn("/srv", (self.folder / "config/host1/host.toml").read_text())
 
     def test_a_list_may_have_spaces(self) -> None:
         self.init(etcd="127.0.0.1, 127.0.0.2 , 127.0.0.3", hosts="rack-1.example, b_2:7500")

@@ -18,7 +18,9 @@ MachineFolders folders_of_cluster(const ClusterFolder& cluster, const Role& role
     for (const auto& [key, folder] :
          {std::pair{"data", &folders.data}, {"runtime", &folders.runtime}}) {
       const std::filesystem::path own = (*config)[key].value_or("");
-      if (own.filename().string().starts_with(first->command)) *folder = own.parent_path();
+      // A folder that was named by hand says nothing of where other nodes' belong.
+      const std::regex generated(fmt::format(R"({}(-\d+)?)", first->command));
+      if (std::regex_match(own.filename().string(), generated)) *folder = own.parent_path();
     }
     break;
   }

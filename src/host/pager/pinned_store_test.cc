@@ -1,0 +1,49 @@
+// A store that reaches a guest's RAM through a pinned page, and not through its mapping.
+#include <fcntl.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include "base/deferred.h"
+#include "host/pager/endpoint_fixture_test.h"
+#include "sim/run/test_known_bug.h"
+
+namespace tierswap {
+namespace {
+
+using PinnedStore = EndpointFixture;
+
+// The call pins its target and then reads its source, where a userfaultfd holds it up.
+TEST_F(PinnedStore, OutlastsAnEviction) {
+  attach();
+  word(0) = 1;
+  void* source = ::mmap(nullptr, kPageSize, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const Deferred unmap([&] { ::munmap(source, kPageSize); });
+  std::future<ssize_t> written;
+  {
+    const Fd gate(static_cast<int>(::syscall(SYS_userfaultfd, O_CLOEXEC)));
+    if (!gate) GTEST_SKIP() << "holding up the kernel needs CAP_SYS_PTRACE";
+    uffdio_api api{.api = UFFD_API};
+    uffdio_register range{.range = {reinterpret_cast<uintptr_t>(source), kPageSize},
+                          .mode = UFFDIO_REGISTER_MODE_MISSING};
+    ASSERT_EQ(::ioctl(gate.get(), UFFDIO_API, &api), 0);
+    ASSERT_EQ(::ioctl(gate.get(), UFFDIO_REGISTER, &range), 0);
+    written = std::async(std::launch::async, [&] {
+      const iovec from{source, sizeof(uint64_t)};
+      const iovec to{const_cast<uint64_t*>(&word(0)), sizeof(uint64_t)};
+      return ::process_vm_writev(::getpid(), &from, 1, &to, 1, 0);
+    });
+    uffd_msg fault{};
+    ASSERT_GT(::read(gate.get(), &fault, sizeof fault), 0);
+    push_out_all_below(1);
+  }
+  ASSERT_EQ(written.get(), ssize_t{sizeof(uint64_t)});
+  const uint64_t found = word(0);
+  sim::expect_known_bug("pinned stores", "the store is lost",
+                        [found] { EXPECT_EQ(found, 0) << "the store is lost"; });
+}
+
+}  // namespace
+}  // namespace tierswap

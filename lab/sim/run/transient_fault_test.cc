@@ -17,6 +17,7 @@ TEST(TransientFaults, AHostWithTheWrongSecretStopsWhetherItsDiskIsCurrentOrEmpty
     const size_t in_pool = script.pages_where(&PageLocation::in_pool).size();
     script.host.has_wrong_secret = true;
     script.host.kill();
+    script.world.run_for(100ms);  // What it has sent may still reach etcd.
     const auto record = script.world.etcd.keys.at("disks/host/0");
     const auto& refusals = rare_paths()["host: the secret is wrong"];
     const uint64_t earlier = refusals;

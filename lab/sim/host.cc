@@ -54,7 +54,8 @@ Task<Result<>> Host::run_daemon() {
     if (!duplicate->vms.empty() && duplicate->vms.begin()->second.disk.lease.is_held())
       violation("stale data: {} serves while its former machine takes new clients", name());
   }
-  is_moving_ = disk_went_back = may_lack_last_moves_ = false;
+  is_moving_ = disk_went_back = may_lack_last_moves_ = may_have_unrecorded_first_change = false;
+  began_serving_at = computer().rollback_marker.counter.value_or(CommitCounter{});
   changed_by_duplicates.clear();
   if (std::exchange(may_have_old_vms_, false))
     std::erase_if(tenants, [this](const auto& it) { return !daemon_->vms.contains(it.first); });

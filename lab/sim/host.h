@@ -60,6 +60,9 @@ class Host final : public Node {
   uint32_t kernel_boots = 0;
   AllowedFailures allowed_failures;
   bool may_lack_drops = false;  // etcd has lost some that only it had, since the cluster healed.
+  CommitCounter began_serving_at;
+  // Its own disk is back after an empty one, and etcd had recorded no change of its last run.
+  bool may_have_unrecorded_first_change = false;
   // Until the successor serves, these changes are under way, so the pages may have left the pool.
   std::multimap<VmId, PageRange> changed_by_duplicates;
   Time last_lacked_room = Time::min();

@@ -9,11 +9,16 @@
 namespace tierswap::sim {
 namespace {
 
-// Or keeps the host waiting for an order, since it has been restored.
-bool etcd_exposes(Cluster& cluster, const Node& host, const Node::Rollback& rollback) {
+Result<pb::DiskRecord> record_of(Cluster& cluster, const Node& host) {
   const std::string key = "disks/" + host.name();
   const Etcd::Keys& keys = cluster.world.etcd.keys;
-  const auto record = from_json<pb::DiskRecord>(key, keys.contains(key) ? keys.at(key) : "{}");
+  return from_json<pb::DiskRecord>(key, keys.contains(key) ? keys.at(key) : "{}");
+}
+
+// Or keeps the host waiting for an order, since it has been restored.
+bool etcd_exposes(Cluster& cluster, const Node& host, const Node::Rollback& rollback) {
+  const Etcd::Keys& keys = cluster.world.etcd.keys;
+  const auto record = record_of(cluster, host);
   const auto era = from_json<pb::Era>(kEraKey, keys.contains(kEraKey) ? keys.at(kEraKey) : "{}");
   return counter_in(*record).last_change() >= rollback.first_missing ||
          is_restored_since(record->roll_call(), *era);
@@ -332,12 +337,15 @@ Task<> mislay_host_disk(Cluster& cluster) {
   spdlog::debug("fault: {} starts on an empty disk by mistake", host.name());
   const CommitCounter last = host.computer().rollback_marker.counter.value_or(CommitCounter{});
   const Time taken_at = cluster.world.now();
+  const bool seemed_unchanged =
+      counter_in(*record_of(cluster, host)).last_change() <= host.began_serving_at;
   Image real = swap_disk({});
   co_await random_pause(cluster);
   if (host.retired() || &host.computer() != machine) co_return;
   if (!may_go_back(cluster, host, {last.incarnation + 1, 0}, taken_at)) co_return;
   spdlog::debug("fault: {} gets its own disk back", host.name());
   swap_disk(real);
+  host.may_have_unrecorded_first_change = seemed_unchanged;
   host.present_copy = {{std::move(real), last, taken_at}, cluster.world.now()};
 }
 

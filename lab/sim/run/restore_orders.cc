@@ -9,7 +9,7 @@ namespace tierswap::sim {
 namespace {
 
 void decide_on_disk(Cluster& cluster, Host& host) {
-  if (!host.disk_went_back) {
+  if (!host.disk_went_back || host.waiting_for().ends_with("other last writes")) {
     rare_path<"sim: an operator trusts a disk after a restore">();
     std::ignore = host.shard().override_start(pb::TRUST_DISK);
     return;
@@ -20,7 +20,9 @@ void decide_on_disk(Cluster& cluster, Host& host) {
 }
 
 // If the faults cannot have caused the wait, nobody helps the host, and the run fails.
-bool may_need_order(Cluster& cluster, const std::string& awaited) {
+bool may_need_order(Cluster& cluster, const Host& host, const std::string& awaited) {
+  if (awaited.ends_with("other last writes"))
+    return host.may_have_unrecorded_first_change && !host.earlier_copy_that_ran();
   if (awaited.contains("could confirm its disk") || awaited.contains("two of its witnesses"))
     return cluster.pool_nodes_lost_since_healing() >= 2;
   if (awaited.contains("lost with the disks"))
@@ -35,7 +37,7 @@ bool may_need_order(Cluster& cluster, const std::string& awaited) {
 void give_orders_after_restore(Cluster& cluster) {
   for (Host& host : cluster.hosts) {
     const std::string awaited = host.waiting_for();
-    if (!awaited.starts_with("an operator") || !may_need_order(cluster, awaited)) continue;
+    if (!awaited.starts_with("an operator") || !may_need_order(cluster, host, awaited)) continue;
     spdlog::debug("an operator decides for {}, which waits for {}", host.name(), awaited);
     if (host.remedy() == pb::TRUST_DISK) {
       decide_on_disk(cluster, host);

@@ -56,3 +56,7 @@ These are three alternating runs on an AMD VM of 32 cores. Its processors waited
 
 Only filling and the hosts' cores gain more than the noise. With `--pool-cores 10 --generators 22`, one run did all of its work, with a commit p99 of 0.6 s. At four hosts a node that was 9 ms.
 A host with swap disks needs a quarter of a core, so one such machine cannot offer the load of 50 hosts for each of four nodes.
+
+## Taken out
+
+Storing a swap disk's adjacent pages together was removed again. Beside two flooding disks on a full host, a neighbour's 512 writes took 2.4 to 7.0 s with it, and 1.1 to 2.2 s without ([469](469-the-long-checks-run-whole.md)).

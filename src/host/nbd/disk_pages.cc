@@ -78,8 +78,7 @@ Task<> DiskPages::prefetch_loop() {
   }
 }
 
-// A page of zeros is freed. The runs between those are swapped out whole, since a swap-out costs
-// the loop more than a page does.
+// Each page is swapped out by itself, so that one which waits for the pool holds up no other.
 Task<Result<>> DiskPages::store(std::vector<SealedPage> pages, Time arrived, OnTimeout on_timeout) {
   const bool came_alone = stores_begun_ == stores_ended_;
   const uint64_t number = ++stores_begun_;
@@ -87,34 +86,26 @@ Task<Result<>> DiskPages::store(std::vector<SealedPage> pages, Time arrived, OnT
   co_await backend_.throttle.take(pages.size());
   co_await write_quota_.take(pages.size());
   std::vector<Task<Result<>>> stores;
-  const auto is_zero = [](const SealedPage& it) { return it.contents.is_zero(); };
-  for (auto first = pages.begin(), end = first; first != pages.end(); first = end) {
-    end = std::max(std::find_if(first, pages.end(), is_zero), first + 1);
-    stores.push_back(store_run({first, end}, arrived, on_timeout));
-  }
+  for (SealedPage& page : pages) stores.push_back(store_page(page, arrived, on_timeout));
   const Result<> stored = co_await first_failure(std::move(stores));
   if (came_alone && number == stores_begun_) loop_.expect_requests();
   co_return stored;
 }
 
-Task<Result<>> DiskPages::store_run(std::span<SealedPage> run, Time arrived, OnTimeout on_timeout) {
-  for (Time deadline = deadline_for(arrived); !run.empty();
-       deadline = loop_.now() + write_timeout_) {
-    Result<size_t> stored = 1;
-    if (run[0].contents.is_zero()) {
-      const Result<> freed = co_await free({run[0].page, 1}, arrived, on_timeout);
-      if (!freed) co_return freed;
-    } else if (stored = co_await backend_.batches.swap_out(run, deadline); !stored) {
+Task<Result<>> DiskPages::store_page(SealedPage& page, Time arrived, OnTimeout on_timeout) {
+  if (page.contents.is_zero()) {
+    const Result<> freed = co_await free({page.page, 1}, arrived, on_timeout);
+    if (!freed) co_return freed;
+  } else {
+    for (Time deadline = deadline_for(arrived);; deadline = loop_.now() + write_timeout_) {
+      const auto stored = co_await backend_.batches.swap_out({&page, 1}, deadline);
+      if (stored) break;
       if (!co_await should_try_again(stored.error().code, on_timeout)) co_return fail(stored);
       // A version that was refused is never stored.
-      for (SealedPage& page : run)
-        page = backend_.batches.seal(page.page, std::move(page.contents), loop_.random());
-      continue;
+      page = backend_.batches.seal(page.page, std::move(page.contents), loop_.random());
     }
-    const Duration took = loop_.now() - arrived;
-    for (size_t i = 0; i < *stored; ++i) backend_.metrics.swap_out_latency.record(took);
-    run = run.subspan(*stored);
   }
+  backend_.metrics.swap_out_latency.record(loop_.now() - arrived);
   co_return Result<>();
 }
 

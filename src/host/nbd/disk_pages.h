@@ -43,7 +43,7 @@ class DiskPages {
 
  private:
   Task<Result<>> verify_page(PageNo page);
-  Task<Result<>> store_run(std::span<SealedPage> run, Time arrived, OnTimeout on_timeout);
+  Task<Result<>> store_page(SealedPage& page, Time arrived, OnTimeout on_timeout);
   Task<bool> should_try_again(Code failure, OnTimeout on_timeout);
   Time deadline_for(Time arrived) const;
   Task<> prefetch_loop();

@@ -81,11 +81,8 @@ Task<Result<size_t>> PageWriter::store(VmState& vm, std::span<const SealedPage> 
     }
   }
   if (needs_recording) {
-    const auto [low, high] =
-        std::ranges::minmax(std::span(ranges).first(stored), {}, &PageRange::first);
-    const PageRange changed{low.first, high.end() - low.first};
-    unrecorded_.add(vm.id(), changed);
-    co_await unrecorded_.await_recorded(vm.id(), changed);
+    for (const PageRange page : std::span(ranges).first(stored)) unrecorded_.add(vm.id(), page);
+    co_await unrecorded_.await_recorded(vm.id(), ranges[stored - 1]);
   } else {
     if (!wanted) index_writer_.count_swap_out(vm);
     co_await index_writer_.durable();

@@ -95,7 +95,9 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [450 Huge pages](450-huge-pages.md) | A range that is resident and nearly all in use is collapsed, and is split and checked before any hole is made |
 | [451 Leaving hot pages mapped](451-leaving-hot-pages-mapped.md) | Fewer minor faults and misses in the model; taken out until two tests pass with it |
 | [474 A fault step by step, and three savings](474-a-fault-step-by-step.md) | A guest is released before its page is installed, and a fingerprint is only a hint |
+| [449 Housekeeping cores, and warm cores that lost](449-housekeeping-cores.md) | Background threads stay on four cores while the load is light; shared fault cores lost again |
 | [492 Streaming a guest past its hypervisor](492-streaming-a-guest-past-its-hypervisor.md) | Absent pages pass through a window, and stay swapped out |
+| [463 Streaming within the limit](463-streaming-within-the-limit.md) | Streamed pages take the guest's own frames |
 | [493 What follows a guest to its next QEMU](493-what-follows-a-guest.md) | Limits and hot pages come from the source's daemon |
 | [494 No guest runs unpaged by accident](494-no-guest-runs-unpaged-by-accident.md) | A guest is paged or refused |
 
@@ -141,6 +143,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [457 Sharper demotion, and the balancer](457-sharper-demotion-and-the-balancer.md) | Nothing changed: sharper demotion halves the pool's faults, but costs stall on full tiers |
 | [478 How few misses are possible](478-how-few-misses-are-possible.md) | Even a ranking that is trained on the answers saves only 9% |
 | [483 Idle VMs, demotion and lenders](483-idle-vms-demotion-and-lenders.md) | Very cold pages are demoted first, and lenders bear more where all guests stall |
+| [453 Vacant frames after a burst, and why Linux gains more from sharing](453-vacant-frames-after-a-burst.md) | Nothing changed: the pool is the gap to Linux, and fewer vacant frames cost more than they gained |
 
 ## Disks, sockets and the loop
 
@@ -166,6 +169,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [361 The daemon's memory](361-the-daemons-memory.md) | Sparse tables halve it, and the DRAM tier now returns what it lends; 1% is still missed |
 | [362 Long turns on a host](362-long-turns-on-a-host.md) | Eight kinds of work that grew with pages or segments now go in slices |
 | [471 Where a durable write waits](471-where-a-durable-write-waits.md) | Hand-overs between threads cost as much as the syncs |
+| [461 Writes under the ledger](461-writes-under-the-ledger.md) | Only waiters that can go on are woken; storing adjacent pages together hurt neighbours |
 | [480 One sync for each commit](480-one-sync-for-each-commit.md) | The seal rides with the next commit |
 | [477 A swap disk's reads](477-a-swap-disks-reads.md) | The disk's own thread reads a lone pool page |
 | [497 Block devices, large sectors and failing drives](497-block-devices-and-failing-drives.md) | A node can use a block device, and a failing drive closes admission |
@@ -206,6 +210,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [470 Reporting dead pool pages late](470-reporting-dead-pool-pages-late.md) | A memory guest's changes wait for no catalog |
 | [484 A pool node's links and reads](484-a-pool-nodes-links-and-reads.md) | Relays are bounded, and reads get more threads |
 | [486 A fleet across machines](486-a-fleet-across-machines.md) | Each machine runs the same command |
+| [458 Reads from an overloaded pool](458-reads-from-an-overloaded-pool.md) | A read goes to the shorter queue, and a hedge only to a node that is far less behind |
 | [487 Replacing a running daemon](487-replacing-a-daemon.md) | The new daemon loads its index while the old one serves |
 | [488 Room for a storm, and pacing at its end](488-pacing-a-storm.md) | Room is kept for a storm, and its writes are paced |
 
@@ -336,6 +341,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [491 An independent check of the ledger's tests](491-an-independent-check-of-the-ledgers-tests.md) | Ten groups of tests had to come back |
 | [498 Attacking the ledger, and its gates on processes](498-attacking-the-ledger.md) | It found one stale page, beside an external etcd, which is mended |
 | [499 An outside check of streaming, limits and handover](499-an-outside-check-of-streaming-limits-and-handover.md) | No page was wrong or lost, but streaming exceeds the published budget |
+| [469 The long checks, run whole](469-the-long-checks-run-whole.md) | What the audit, the planted bugs and the stock kernels found |
 
 ## Old terms
 

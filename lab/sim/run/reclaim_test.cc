@@ -18,6 +18,7 @@ TEST(CompactedSegment, StaysWhileARecoveryWouldLookForItsPagesThere) {
   }
   for (const Result<>& freed : script.world.run(gather(std::move(frees)))) ASSERT_TRUE(freed);
 
+  script.world.run_for(10ms);  // For the catalog that is still under way.
   const PageNo kept = script.pages_where(&PageLocation::in_pool).front();
   const auto location = [&] {
     return script.host.shard().location_of(script.vm().model.id(), kept);

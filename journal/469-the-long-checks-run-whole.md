@@ -61,6 +61,12 @@ Each of those was then played by two builds side by side.
 
 Three clusters shared eight cores, and each build gave at least eight samples. Why that change slows the neighbour was not traced.
 
+It was taken out in 7247067f, and `flooding_neighbour` then passed once.
+
+**The audit did not pass whole.** 111 scenarios passed, `uneven_hosts` showed N942, and three failed. The third, `witness_of_five_goes_back`, had passed in the first run, and is open.
+After a cold start of etcd, its host found its disk old and asked for `trust-catalog`, which the scenario never gives. So its pages were not read, and the checker counted 830 as lost.
+That wait fits rule 13 of the ledger, and probably depends on which node is outside the set of witnesses. That was not shown, nor that the order returns the pages.
+
 ## Reviews of four earlier changes to checks
 
 The reviewer wrote none of them.

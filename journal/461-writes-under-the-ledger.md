@@ -60,3 +60,5 @@ A host with swap disks needs a quarter of a core, so one such machine cannot off
 ## Taken out
 
 Storing a swap disk's adjacent pages together was removed again. Beside two flooding disks on a full host, a neighbour's 512 writes took 2.4 to 7.0 s with it, and 1.1 to 2.2 s without ([469](469-the-long-checks-run-whole.md)).
+
+Swapping adjacent pages out together was taken out again in 7247067f, so that gain in filling is not in the tree.

@@ -22,6 +22,19 @@ The guest died with the power, and its successor was freeing its pages. But only
 | Keep the memory guests' part of a torn commit, or mark their pages lost | The mark must outlast a start that is itself torn, and a commit whose frames are bad names no pages. Not built |
 | Answer no read of a former guest's pages until a guest is accepted | Chosen. It needs no state on the disk. A claim proves that the disk has all of that guest's swap-outs, and any other guest is accepted only once the VM is empty |
 
+## 60,000 more, on one build
+
+Seeds 300001 to 360000 ran with `--mixed` on 4c12ab35, in batches of 2,500. None gave a wrong answer or lost a page. Together they reached every rare path, but some only once, so a run of 10,000 may still fail its check of coverage. Five failed, and are open:
+
+| Seed | Complaint | What is known |
+|---|---|---|
+| 301411 | Second copies wait for room | W2: an idle host that may be on the wrong disk keeps the dead segments that old pool disks have brought back |
+| 344363, 347218 | Dead segments stay after the last VM is removed | Each follows an old pool disk, a restore of etcd and an order. The cause was not found |
+| 329856 | A moved host waits for a pool node | That node's removal had been refused, beside a restore. The cause was not found |
+| 331671 | A backed host is refused beside one that overbooks | A node was replaced beside a restore, so the two mends below do not cover every case |
+
+Seed 228229, on an earlier build, ended with a host that waited for an order after it and two pool nodes had lost their disks in turn. That was not explained either.
+
 ## What they found in the product
 
 | Seeds | Bug | Mend |

@@ -80,13 +80,3 @@ These are alternating runs of `bench fleet --guests nbd --hosts 64 --pool-nodes 
 | Local writes done within a second | 47 to 56% | 44 to 61% |
 
 So the pool and etcd have less to do, and writes are not shown to be faster. The ledger's third run, and all with 200 hosts, outlasted our limit of 32 s. The rates of durable writes were not measured.
-
-## Fresh seeds from 300001, on 4c12ab35
-
-None gave a wrong answer or lost a page. These failed, and are not mended:
-
-- 301411: no progress: cannot heal: pool/0 has segments with one copy
-- 329856: no progress: cannot heal: host/0 does not serve: pool/2 to answer or be retired, to confirm that its disk is current
-- 331671: host/0 refused without cause: vm1 page 195: every reachable tier is full
-- 344363: no progress: cannot reclaim its space: pool/0 still stores 73728 bytes
-- 347218: no progress: cannot reclaim its space: pool/1 still stores 552960 bytes

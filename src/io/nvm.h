@@ -59,9 +59,19 @@ class Nvm {
   // Any offset and length. A read that overlaps a write in flight may see parts of it.
   virtual Future<Result<Bytes>> read(uint64_t offset, uint64_t length) = 0;
 
-  // The same, but where possible no cache answers it, so it shows whether the device works.
+  // The same, but no cache answers it, so it shows what the device has. That is durable after the
+  // next persist(), even if a process that has died wrote it.
   virtual Future<Result<Bytes>> read_uncached(uint64_t offset, uint64_t length) {
     return read(offset, length);
+  }
+
+  // The cache keeps whatever the device once returned, right or wrong. This asks it to let the
+  // range go, and does not wait. It may not comply, so only a read that bypasses it is a retry.
+  virtual void forget_cached(ByteRange /*range*/) {}
+  // For a range that has just been read, and failed its check.
+  Future<Result<Bytes>> read_again(uint64_t offset, uint64_t length) {
+    forget_cached({offset, length});
+    return read_uncached(offset, length);
   }
 
   // The ranges, end to end. However many they are, the loop copies only a short read's worth.

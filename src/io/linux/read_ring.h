@@ -3,6 +3,7 @@
 // callback.
 #pragma once
 
+#include <cerrno>
 #include <span>
 
 #include "io/linux/linux_loop.h"
@@ -13,6 +14,9 @@ class ReadRing {
  public:
   // Gets zero or an errno; a short read is an error. It must own the memory that is read into.
   using Finish = std::move_only_function<void(int error)>;
+  // The error of a read that the kernel would not take, as when it is short of memory. It says
+  // nothing about the file, so the caller should read in another way. It may come inside read().
+  static constexpr int kRefused = ECANCELED;
 
   // Null where the kernel does not permit io_uring.
   static std::unique_ptr<ReadRing> make(LinuxLoop& loop, int file);

@@ -1,8 +1,10 @@
 #include "base/versions.h"
 #include "cli/command.h"
+#include "daemon/process.h"
 
 // Users reach this program through `tierswap`, so its help goes by that name.
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  tierswap::reserve_standard_streams();
   CLI::App program("Benchmarks, the simulator and other tools that check and measure tierswap.",
                    "tierswap");
   program.set_version_flag("--version", std::string("tierswap-lab ") + tierswap::kRelease);

@@ -29,6 +29,7 @@ int run_in_lab(char** argv) {
 }  // namespace
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  tierswap::reserve_standard_streams();
   CLI::App program("Swap for overcommitted VMs: spare DRAM, local NVM and a shared NVM pool.",
                    "tierswap");
   program.set_version_flag("--version", std::string("tierswap ") + tierswap::kRelease);

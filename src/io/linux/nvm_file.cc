@@ -80,11 +80,9 @@ class NvmFile final : public Nvm {
     } else if (std::optional<Bytes> cached = read_cached(offset, length)) {
       answer(loop_, promise, std::move(*cached), options_.read_latency);
     } else if (ring_ && length <= kMaxShortReadBytes) {
-      read_by_ring(loop_, *ring_, {offset, length, sector_size_}, promise);
+      read_by_ring(loop_, *ring_, {offset, length}, Cache::may_answer, promise);
     } else {
-      readers_.run([=, this] {
-        return answering(promise, read_blocking(offset, length), options_.read_latency);
-      });
+      read_by_thread({offset, length}, Cache::may_answer, promise);
     }
     return promise.future();
   }
@@ -92,10 +90,19 @@ class NvmFile final : public Nvm {
   Future<Result<Bytes>> read_uncached(uint64_t offset, uint64_t length) override {
     if (!holds(offset, length) || lacks(offset, length)) return read(offset, length);
     const Promise<Result<Bytes>> promise;
-    readers_.run([=, this] {
-      return answering(promise, read_past_cache(offset, length), options_.read_latency);
-    });
+    read_by_thread({offset, length}, Cache::bypassed, promise);
     return promise.future();
+  }
+
+  // The call may wait for other cores. The kernel keeps a page that the range covers only in part.
+  void forget_cached(ByteRange range) override {
+    if (options_.direct) return;
+    readers_.run_detached([=, this] {
+      const uint64_t first = range.offset - range.offset % kPageSize;
+      const uint64_t end = round_up(range.offset + range.length, kPageSize);
+      ::posix_fadvise(file_.get(), static_cast<off_t>(first), static_cast<off_t>(end - first),
+                      POSIX_FADV_DONTNEED);
+    });
   }
 
   Task<Result<Bytes>> read_ranges(std::vector<ByteRange> ranges, Cache cache) override {
@@ -127,8 +134,7 @@ class NvmFile final : public Nvm {
       if (auto cached = may_use_cache ? read_cached(offset, length) : std::nullopt) {
         answer(loop, promise, std::move(*cached), options_.read_latency);
       } else if (const auto& ring = may_use_cache ? buffered : uncached) {
-        read_by_ring(loop, *ring, {offset, length, may_use_cache ? sector_size_ : kPageSize},
-                     promise);
+        read_by_ring(loop, *ring, range, cache, promise);
       } else {
         promise.set(fail(Code::io, "without io_uring, this read would block"));
       }
@@ -279,10 +285,21 @@ class NvmFile final : public Nvm {
     return bytes;
   }
 
-  void read_by_ring(Loop& loop, ReadRing& ring, SectorBuffer buffer,
-                    const Promise<Result<Bytes>>& promise) const {
-    const auto sectors = std::make_shared<SectorBuffer>(std::move(buffer));
+  void read_by_thread(ByteRange range, Cache cache, const Promise<Result<Bytes>>& promise) {
+    readers_.run([=, this] {
+      const auto read =
+          cache == Cache::bypassed ? &NvmFile::read_past_cache : &NvmFile::read_blocking;
+      return answering(promise, (this->*read)(range.offset, range.length), options_.read_latency);
+    });
+  }
+
+  void read_by_ring(Loop& loop, ReadRing& ring, ByteRange range, Cache cache,
+                    const Promise<Result<Bytes>>& promise) {
+    const auto sectors = std::make_shared<SectorBuffer>(
+        range.offset, range.length, cache == Cache::bypassed ? kPageSize : sector_size_);
     ring.read(sectors->offset(), sectors->all(), [=, this, &loop](int error) {
+      if (error == ReadRing::kRefused && &loop == &loop_)
+        return read_by_thread(range, cache, promise);
       answer(loop, promise, contents(*sectors, error), options_.read_latency);
     });
   }

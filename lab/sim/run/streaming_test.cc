@@ -134,6 +134,21 @@ TEST(Streaming, HotPagesArriveResidentEvenIfTheHypervisorUnmapsNothing) {
   run.run(run.touch_all(0));
 }
 
+TEST(Streaming, ColdPagesThatAreFreedAndLoadedAgainAreEvictedOnce) {
+  CopiedGuest run;
+  run.zeros_share = 0;
+  run.guest(0).expect_hot(Bytes(kPages / 8, 0));
+  for (int load = 0; load < 8; ++load) {
+    run.free_all();
+    run.run([](CopiedGuest& guest) -> Task<> {
+      for (PageNo page = 0; page < 3; ++page) co_await guest.touch(page, true, Memory::kCopier);
+    }(run));
+  }
+  run.run(run.touch_all(0, 1));
+  run.run(run.touch_all(0));
+  EXPECT_LE(std::ranges::count(run.present(), true), kResident);
+}
+
 TEST(Streaming, APageThatIsSwappedOutAnewAfterItWasReadAheadIsNotShownAsItWas) {
   CopiedGuest run;
   for (PageNo first = 0; first < kPages / 4; first += 8) {

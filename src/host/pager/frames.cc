@@ -27,7 +27,8 @@ Frames::Frames(GuestMemory& memory, SwapCache& cache, const Backpressure& backpr
       limit_(limit),
       origins_(cache, pages_),
       claimed_(pages_),
-      resident_(std::move(resident)) {}
+      resident_(std::move(resident)),
+      is_in_cold_(pages_) {}
 
 bool Frames::try_take_vacant(int64_t reserve) {
   for (int64_t vacant = vacant_; vacant > reserve;) {
@@ -138,10 +139,17 @@ void Frames::make_resident(PageNo page, Need need) {
   if (has_origin(page)) cache_.note_resident(page, need);
 }
 
+void Frames::note_cold(PageNo page) {
+  if (is_in_cold_[page]) return;
+  is_in_cold_[page] = true;
+  cold_.push_back(page);
+}
+
 std::optional<PageNo> Frames::next_victim() {
   while (!cold_.empty()) {
     const PageNo page = cold_.front();
     cold_.pop_front();
+    is_in_cold_[page] = false;
     if (state(page) != PageState::resident) continue;
     resident_->erase(page);
     return page;

@@ -101,7 +101,7 @@ class Frames {
 
   // For a guest that arrives. Resident pages that were cold on its last host are the next victims,
   // and make way ahead of need for the hot pages that are still to come.
-  void note_cold(PageNo page) { cold_.push_back(page); }
+  void note_cold(PageNo page);
   uint32_t cold_pages() const { return cold_.size(); }
   void expect_hot(uint32_t pages) { expected_hot_ = pages; }
   void note_hot() { expected_hot_ -= expected_hot_ > 0; }
@@ -162,7 +162,9 @@ class Frames {
   std::set<PageNo> to_wake_;
   uint32_t leaving_ = 0;
   uint32_t window_ = 0;
+  // A page is in it at most once, so no batch has it twice. It may have been freed since.
   std::deque<PageNo> cold_;
+  std::vector<bool> is_in_cold_;
   uint32_t expected_hot_ = 0;
   int64_t shrink_credits_ = 0;  // Frames lost while above the limit, less two for each one gained.
 };

@@ -47,25 +47,44 @@ Result<Mapping> Mapping::of(const Fd& fd, uint64_t bytes, void* address) {
   const int flags = MAP_SHARED | (address == nullptr ? 0 : MAP_FIXED);
   void* start = ::mmap(address, bytes, PROT_READ | PROT_WRITE, flags, fd.get(), 0);
   if (start == MAP_FAILED) return fail_errno("cannot map a memfd");
-  Mapping mapping;
-  mapping.bytes_ = {static_cast<char*>(start), bytes};
+  return Mapping(start, bytes);
+}
+
+Result<Mapping> Mapping::reserve_aligned(uint64_t bytes) {
+  const uint64_t room = bytes + kHugePageSize;
+  void* reserved = ::mmap(nullptr, room, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (reserved == MAP_FAILED) return fail_errno("cannot map a memfd");
+  Mapping mapping(reserved, room);
+  const uint64_t skipped = round_up(mapping.address(), kHugePageSize) - mapping.address();
+  if (skipped > 0) ::munmap(reserved, skipped);
+  ::munmap(mapping.as<char>(skipped + bytes), kHugePageSize - skipped);
+  mapping.bytes_ = mapping.bytes_.subspan(skipped, bytes);
   return mapping;
 }
 
 Result<Mapping> Mapping::aligned(const Fd& fd, uint64_t bytes, uint64_t offset) {
-  const uint64_t room = bytes + kHugePageSize;
-  void* reserved = ::mmap(nullptr, room, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (reserved == MAP_FAILED) return fail_errno("cannot map a memfd");
-  Mapping mapping;
-  mapping.bytes_ = {static_cast<char*>(reserved), room};
-  const uint64_t skipped = round_up(mapping.address(), kHugePageSize) - mapping.address();
-  if (::mmap(mapping.as<char>(skipped), bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
-             fd.get(), static_cast<off_t>(offset)) == MAP_FAILED) {
+  Result<Mapping> mapping = reserve_aligned(bytes);
+  if (mapping && ::mmap(mapping->as<char>(), bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
+                        fd.get(), static_cast<off_t>(offset)) == MAP_FAILED) {
     return fail_errno("cannot map a memfd");
   }
-  if (skipped > 0) ::munmap(reserved, skipped);
-  ::munmap(mapping.as<char>(skipped + bytes), kHugePageSize - skipped);
-  mapping.bytes_ = mapping.bytes_.subspan(skipped, bytes);
+  return mapping;
+}
+
+// One page is too little for khugepaged, and a mapping keeps its flags as it grows.
+Result<Mapping> Mapping::without_huge_pages(const Fd& fd, uint64_t bytes, void* address) {
+  Result<Mapping> place = address == nullptr ? reserve_aligned(bytes) : Mapping();
+  if (!place) return place;
+  Result<Mapping> mapping = of(fd, kPageSize);
+  if (!mapping) return mapping;
+  char* seed = mapping->as<char>();
+  ::madvise(seed, kPageSize, MADV_NOHUGEPAGE);  // Fails if the kernel has none.
+  ::munlock(seed, kPageSize);
+  if (address == nullptr) address = place->as<char>();
+  if (::mremap(seed, kPageSize, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, address) == MAP_FAILED)
+    return fail_errno("cannot map a memfd");
+  place->bytes_ = {};
+  mapping->bytes_ = {static_cast<char*>(address), bytes};
   return mapping;
 }
 

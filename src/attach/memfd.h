@@ -34,6 +34,9 @@ class Mapping {
   static Result<Mapping> of(const Fd& fd, uint64_t bytes, void* address = nullptr);
   // At a new address at which huge pages can be mapped.
   static Result<Mapping> aligned(const Fd& fd, uint64_t bytes, uint64_t offset = 0);
+  // It has MADV_NOHUGEPAGE from its first instant, so khugepaged never finds the file through it,
+  // and it is not locked. Without an address it is aligned.
+  static Result<Mapping> without_huge_pages(const Fd& fd, uint64_t bytes, void* address = nullptr);
 
   std::span<char> bytes() const { return bytes_; }
   uint64_t address() const { return reinterpret_cast<uint64_t>(bytes_.data()); }
@@ -43,6 +46,9 @@ class Mapping {
   }
 
  private:
+  Mapping(void* start, uint64_t bytes) : bytes_(static_cast<char*>(start), bytes) {}
+  static Result<Mapping> reserve_aligned(uint64_t bytes);
+
   std::span<char> bytes_;
 };
 

@@ -20,21 +20,19 @@ struct SharedFile {
 Result<SharedFile> share(const char* name, uint64_t bytes, void* address) {
   Result<Fd> fd = create_memfd(name, bytes);
   if (!fd) return fail(fd);
-  Result<Mapping> mapping =
-      address == nullptr ? Mapping::aligned(*fd, bytes) : Mapping::of(*fd, bytes, address);
+  Result<Mapping> mapping = Mapping::without_huge_pages(*fd, bytes, address);
   if (!mapping) return fail(mapping);
   return SharedFile{std::move(*fd), std::move(*mapping)};
 }
 
-// Registers the memory with a new userfaultfd. Forks, huge pages and core dumps are turned off for
-// it, because each could turn absent pages into zeros. The daemon may allow huge pages again.
+// Registers the memory with a new userfaultfd. Forks and core dumps are turned off for it, because
+// either could turn absent pages into zeros. So could huge pages, unless the daemon allows them.
 Result<Userfaultfd> register_faults(const Mapping& memory, bool kernel_faults) {
   const std::span<char> bytes = memory.bytes();
   if (::madvise(bytes.data(), bytes.size(), MADV_DONTFORK) != 0 ||
       ::madvise(bytes.data(), bytes.size(), MADV_DONTDUMP) != 0) {
     return fail_errno("cannot keep guest memory from forks and dumps");
   }
-  ::madvise(bytes.data(), bytes.size(), MADV_NOHUGEPAGE);  // Fails if the kernel has none.
   const auto pages = static_cast<uint32_t>(bytes.size() / kPageSize);
   return Userfaultfd::create({memory.address(), pages}, kernel_faults);
 }

@@ -92,6 +92,17 @@ TEST_F(WholeGuestTest, ACollapseFillsNoHole) {
   expect_right();
 }
 
+// tests/memory/khugepaged_test.py runs this beside a khugepaged that never pauses.
+TEST_F(WholeGuestTest, RangesAreEvictedAndBecomeWholeAgainAndAgain) {
+  for (int round = 0; round < 3; ++round) {
+    set_limit(kAll.count - kFewPages);
+    ASSERT_TRUE(shrinks_to(kAll.count - kFewPages));
+    expect_right();
+    set_limit(kAll.count);
+    expect_right();
+  }
+}
+
 TEST_F(WholeGuestTest, TheStatusBlamesOnlyAnOldKernel) {
   ASSERT_TRUE(eventually([&] {
     return endpoint_->status().huge_bytes() > 0 || !endpoint_->status().why_no_huge_pages().empty();

@@ -33,6 +33,7 @@ LinuxHugePages::LinuxHugePages(const Fd& memory, const Userfaultfd& faults, Note
       faults_(faults),
       unregistered_(note.range_plus_one),
       guest_(static_cast<int>(::syscall(SYS_pidfd_open, guest, 0))),
+      may_have_any_(check_collapse(running_kernel().release).has_value()),
       support_(check_support()) {
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) == 0) pipe_ = {Fd(ends[0]), Fd(ends[1])};
@@ -90,6 +91,12 @@ Result<> LinuxHugePages::finish_collapse() {
 // checked only after that, since a collapse may end at any time before.
 bool LinuxHugePages::while_split(PageRange range, PageNo present,
                                  const std::function<void()>& action) const {
+  // Where a collapse fills holes, no mapping allows one, so every range is small. The mappings
+  // below would let khugepaged find the file, and it may use that long after they have gone.
+  if (!may_have_any_) {
+    action();
+    return true;
+  }
   for (int tries = 0;; ++tries) {
     auto offset = static_cast<loff_t>(present * kPageSize);
     if (::splice(memory_.get(), &offset, pipe_[1].get(), nullptr, 1, 0) != 1) return false;

@@ -50,6 +50,7 @@ class LinuxHugePages {
   std::atomic_ref<uint32_t> unregistered_;
   Fd guest_;
   std::array<Fd, 2> pipe_;
+  bool may_have_any_;  // Even if this daemon can make none.
   Result<> support_;
 };
 

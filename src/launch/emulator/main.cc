@@ -149,5 +149,6 @@ int run(std::vector<std::string> words) {
 }  // namespace tierswap::launch
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  tierswap::reserve_standard_streams();
   return tierswap::launch::run({argv, argv + argc});
 }

@@ -12,7 +12,8 @@ constexpr int kGuestReconnectDelayMs = 10;
 
 // Plugging in memory fails if its VM is not added within this time. The guest may be waiting.
 constexpr int kHotPlugTimeoutMs = 5000;
-// Smaller blocks that a running QEMU maps are taken for the memory of devices, such as their ROMs.
+// A smaller back end that a running QEMU adds is left unpaged, for a device such as ivshmem. Linux
+// can use no DIMM that small.
 constexpr size_t kMinPluggedBytes = 32 * kMiB;
 
 // A longer read into paged RAM is made in parts, so that a guest cannot make its hypervisor

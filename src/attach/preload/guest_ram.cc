@@ -18,6 +18,7 @@
 
 #include "attach/paged_memory.h"
 #include "attach/preload/plugged_ram.h"
+#include "attach/preload/qemu_objects.h"
 #include "attach/preload/syscall_filter.h"
 #include "attach/preload_env.h"
 #include "attach/tell_user.h"
@@ -176,10 +177,37 @@ Result<> replace_file(Claims& all, int fd, int flags) {
   return {};
 }
 
-// virtio-mem reserves nothing for its block, most of which may never be used.
-bool is_plugged_in(size_t bytes, int protection, int flags) {
-  return plugged != nullptr && is_machine_made && bytes >= tuning::kMinPluggedBytes &&
-         protection == (PROT_READ | PROT_WRITE) && (flags & MAP_NORESERVE) == 0;
+// A back end is mapped before any device is named for it. So it is paged if that could harm no
+// device, and check_device() decides later. virtio-mem reserves nothing for its block, most of
+// which may never be used.
+bool may_become_dimm(size_t bytes, int protection, int flags) {
+  if (plugged == nullptr || !is_machine_made || ::gettid() != ::getpid() ||
+      bytes < tuning::kMinPluggedBytes || protection != (PROT_READ | PROT_WRITE) ||
+      (flags & MAP_NORESERVE) != 0) {
+    return false;
+  }
+  const std::optional<MemoryBackEnd> back_end = back_end_being_mapped();
+  return back_end && !(back_end->is_shared && back_end->has_given_file);
+}
+
+Result<> check_device(std::string_view driver, const MemoryBackEnd& back_end) {
+  const bool is_paged = is_ram(back_end.memory);
+  if (driver == "pc-dimm" && !is_paged) {
+    return fail(
+        Code::invalid,
+        fmt::format("tierswap: '{}' is not paged, so it cannot be a paged guest's DIMM. Give QEMU "
+                    "and its maxmem to tierswap itself, and make the back end with object-add: of "
+                    "{} or more, without reserve=off or huge pages, and not in a shared or "
+                    "non-empty file",
+                    back_end.id, format_size(tuning::kMinPluggedBytes)));
+  }
+  if (driver == "ivshmem-plain" && is_paged && back_end.is_shared) {
+    return fail(Code::invalid,
+                fmt::format("tierswap: '{}' is paged, so a peer would not see its memory. Name a "
+                            "file for it, or add it with reserve=off",
+                            back_end.id));
+  }
+  return {};
 }
 
 void* plug_in(Claims& all, size_t bytes) {
@@ -248,7 +276,11 @@ void expect_blocks_in_order() {
   write_report(Report::in_qemu);
 }
 
-void note_machine_is_made() { is_machine_made.store(true, std::memory_order_relaxed); }
+void note_machine_is_made() {
+  if (is_machine_made.load(std::memory_order_relaxed)) return;
+  is_machine_made = true;
+  check_plugged_devices(check_device);
+}
 
 std::optional<void*> claim_ram(void* address, size_t bytes, int protection, int flags, int fd) {
   // An allocator's own mappings end here, before anything is allocated or locked.
@@ -257,7 +289,7 @@ std::optional<void*> claim_ram(void* address, size_t bytes, int protection, int 
   Claims& all = claims();
   const std::scoped_lock lock(all.mutex);
   if (all.attaching) return std::nullopt;
-  if (is_plugged_in(bytes, protection, flags) && replace_file(all, fd, flags))
+  if (may_become_dimm(bytes, protection, flags) && replace_file(all, fd, flags))
     return plug_in(all, bytes);
   if (!is_block_of_ram(all, bytes, protection)) return std::nullopt;
   // Before attaching, which waits for as long as the daemon is away.

@@ -21,7 +21,8 @@ namespace tierswap::preload {
 // Call it once this process has shown itself to be the QEMU whose options the launcher has read.
 void expect_blocks_in_order();
 
-// From now on, a large block is one that is plugged in.
+// For the main thread. From now on, a new memory back end is paged if only this QEMU has it, and a
+// device is refused if it needs a paged one and gets another, or the reverse.
 void note_machine_is_made();
 
 // If these arguments of mmap() are for a block of the RAM, returns where that block is.

@@ -36,7 +36,11 @@
 #endif
 #ifndef ERA
 #define ERA 0  /* 1: etcd is restored. 2: it has a cold start on old disks.
-                * 3: it is external, and nobody announces its restore. */
+                * 3: it is external, and nobody announces its restore.
+                * 4: it goes back, and that is announced while the host starts. */
+#endif
+#ifndef CUT_SHORT
+#define CUT_SHORT 0  /* Whether a start may end after its first commit. */
 #endif
 
 /* How often each of these may happen. */
@@ -99,6 +103,8 @@
 #define ORDER_FOR_AN_UNSURE_PAIR 34
 #define START_HEARS_THE_SET 35
 #define ORDER_AFTER_A_LOST_PAIR 36
+#define DISK_NOTES_THE_CATCH_UP 37
+#define START_STAYS_IN_ITS_ERA 38
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -139,11 +145,13 @@ typedef Disk {
   Head head;
   byte version; bit in_pool;
   bit is_recovered;  /* It has changed nothing since a recovery. */
+  bit is_overtaken;  /* It has yet to take the catalog. */
   byte dropped   /* A bit for each version whose pool copy it has given up. */
 }
 #define COPY_DISK(a, b) COPY_HEAD(a.head, b.head); a.version = b.version; a.in_pool = b.in_pool; \
-  a.is_recovered = b.is_recovered; a.dropped = b.dropped
-#define CLEAR_DISK(a) CLEAR_HEAD(a.head); a.version = 0; a.in_pool = 0; a.is_recovered = 0; a.dropped = 0
+  a.is_recovered = b.is_recovered; a.is_overtaken = b.is_overtaken; a.dropped = b.dropped
+#define CLEAR_DISK(a) CLEAR_HEAD(a.head); a.version = 0; a.in_pool = 0; a.is_recovered = 0; \
+  a.is_overtaken = 0; a.dropped = 0
 
 /* etcd */
 bit era, has_gone_back;
@@ -193,7 +201,8 @@ hidden byte i; hidden byte is_old;
   OBEYS(WITNESS_REFUSES_EARLIER_EPOCHS, fences[n % (NODES + 1)] <= me.epoch))
 #define ACCEPTING (ACCEPTS(0) | ACCEPTS(1) << 1 | ACCEPTS(2) << 2 | ACCEPTS(3) << 3 | ACCEPTS(4) << 4)
 /* The last daemon needs no record, since nobody would read it. */
-#define IS_LAST (me.epoch > STARTS && !(RIVALS && ERA))
+#define IS_LAST (me.epoch > STARTS && !(RIVALS && ERA) && ERA != 4)
+#define AWAITS_ANNOUNCEMENT (ERA == 4 && has_gone_back && !era)
 #define IS_RECORDING ((me.phase == publishing || me.phase == serving) && !IS_LAST)
 
 /* ---- The checks ---- */
@@ -383,7 +392,7 @@ inline fence_and_read(n) {
 #define LOST_WITNESSES SIZE(me.set.nodes & (left | (me.heard & (me.set.disks ^ me.disks))))
 #define HAS_LOST_A_MAJORITY (LOST_WITNESSES >= QUORUM(me.set))
 #define UNSURE (SIZE(me.set.nodes & (me.heard | left)) - VOUCHING + (me.set.nodes != ALL))
-#define IS_BEHIND (disk.head.number < me.top.number)
+#define IS_BEHIND (disk.head.number < me.top.number || disk.is_overtaken)
 #define HAS_LATER_WRITES (IS_BEHIND && disk.head.change > me.top.change)
 #define IS_RECOVERABLE (me.is_listed && (me.catalog > me.root_catalog || !(me.dropped & ONE(slot))))
 
@@ -394,11 +403,11 @@ inline take_pool_copy() {
 }
 
 /* A host that would wait for an order stops here, since the order states its own risk. */
-inline judge() {
-  is_old = IS_BEHIND &&
+inline judge(is_cut_short) {
+  is_old = disk.head.number < me.top.number &&
     (disk.head.change < me.top.change || (disk.is_recovered && HAS(RETURNING_RECOVERED_DISK_IS_OLD)));
   if
-  :: (ERA == 1 && IS_NEW_ERA && HAS(ORDER_AFTER_A_RESTORE)) ||
+  :: ((ERA == 1 || ERA == 4) && IS_NEW_ERA && HAS(ORDER_AFTER_A_RESTORE)) ||
      ((ERA == 3 || IS_NEW_ERA) && is_old && UNSURE >= 2 && HAS(ORDER_FOR_AN_UNSURE_PAIR)) ||
      ((ERA == 3 || IS_NEW_ERA) && !is_old && LOST_WITNESSES >= 2 && HAS(ORDER_AFTER_A_LOST_PAIR)) ||
      (!is_old && HAS_LOST_A_MAJORITY && HAS(ORDER_AFTER_A_LOST_MAJORITY)) ||
@@ -428,18 +437,20 @@ inline judge() {
      :: else ->
         assert(NEVER != A_DISK_THAT_COMES_BACK || !HAS_LATER_WRITES);
         if
-        :: IS_BEHIND && IS_RECOVERABLE && !MEMORY_GUEST && HAS(RETURNING_DISK_TAKES_THE_CATALOG) ->
+        :: !is_cut_short && IS_BEHIND && IS_RECOVERABLE && !MEMORY_GUEST && HAS(RETURNING_DISK_TAKES_THE_CATALOG) ->
            disk.head.change = (disk.version == slot -> disk.head.change : FIRST(me.epoch));
            take_pool_copy()
         :: else
         fi;
+        disk.is_overtaken = is_cut_short && IS_BEHIND && HAS(DISK_NOTES_THE_CATCH_UP);
         disk.head.is_open_ended = 0
      fi;
-     other.has_lease = other.has_lease && (me.top.machine == d || !HAS(LEASE_ENDS_BEFORE_THE_FIRST_HEAD));
+     other.has_lease = other.has_lease &&
+       (is_cut_short || me.top.machine == d || !HAS(LEASE_ENDS_BEFORE_THE_FIRST_HEAD));
      disk.head.number = FIRST(me.epoch); disk.head.machine = d; disk.head.floor = me.top.floor;
      disk.head.catalog = disk.head.number;
      forget_evidence(me);
-     me.phase = (HAS(HEAD_BEFORE_SERVING) && !IS_LAST -> publishing : serving)
+     me.phase = (is_cut_short -> off : (HAS(HEAD_BEFORE_SERVING) && !IS_LAST -> publishing : serving))
   fi; skip
 }
 
@@ -463,6 +474,10 @@ inline forget_records() {
 #define MAY_PROPOSE (me.phase == serving && !IS_LAST && proposals < PROPOSALS && me.proposed.nodes == 0)
 #define MAY_MOVE (me.phase == serving && moves < MOVES)
 #define MAY_START (starts < STARTS)
+#define MAY_JUDGE (me.phase == reading && HAS_HEARD_ENOUGH && me.era == era && \
+  OBEYS(RECOVERY_HEARS_ALL, ERA != 3 || !IS_BEHIND || HAS_HEARD(ALL)) && \
+  OBEYS(START_HEARS_THE_SET, ERA != 3 || IS_BEHIND || HAS_HEARD(me.set.nodes)) && \
+  OBEYS(FENCE_ON_TWO, NODES == 0 || SIZE(me.heard) >= 2))
 /* Either machine would do for another disk, so it goes to the one that does not run the latest daemon. */
 #define IS_SPARE (me.epoch < other.epoch || (me.epoch == other.epoch && d))
 
@@ -500,7 +515,8 @@ end:
   /* The same nodes in their present boots, or the last four that have not left. */
   STEP(MAY_PROPOSE, propose(me.set.nodes))
   STEP(MAY_PROPOSE, propose(ALL & ~left & ~(NODES > 4 && left == 0)))
-  STEP(IS_RECORDING && me.era != era && (IS_MAJORITY(ACCEPTING & ~(me.boots ^ rebooted)) ||
+  STEP(IS_RECORDING && me.era != era && OBEYS(START_STAYS_IN_ITS_ERA, me.phase == serving) &&
+       (IS_MAJORITY(ACCEPTING & ~(me.boots ^ rebooted)) ||
        (NODES > 0 && (ACCEPTING | left) == ALL && SIZE(me.set.nodes & (left | (me.set.disks ^ emptied))) < 2)),
        me.era = era)
   STEP(me.phase == serving && RESTARTS, restart())
@@ -512,11 +528,12 @@ end:
   /* A power cut undoes commits whose heads have left. */
   STEP(MAY_START && starts == 0 && d == 0 && copy.head.number != 0 && !HAS(COMMIT_BEFORE_RECORD),
        COPY_DISK(disk, copy); take_epoch())
-  STEP(me.phase == reading && HAS_HEARD_ENOUGH && me.era == era &&
-       OBEYS(RECOVERY_HEARS_ALL, ERA != 3 || !IS_BEHIND || HAS_HEARD(ALL)) &&
-       OBEYS(START_HEARS_THE_SET, ERA != 3 || IS_BEHIND || HAS_HEARD(me.set.nodes)) &&
-       OBEYS(FENCE_ON_TWO, NODES == 0 || SIZE(me.heard) >= 2), judge())
-  STEP(me.phase == publishing && OWNS_ROOT && OBEYS(CATALOG_BEFORE_SERVING, NODES == 0 || SIZE(me.has_catalog) >= 2),
+  STEP(MAY_JUDGE, judge(false))
+#if CUT_SHORT
+  STEP(MAY_JUDGE && MAY_START, judge(true))
+#endif
+  STEP(me.phase == publishing && OWNS_ROOT && !AWAITS_ANNOUNCEMENT &&
+       OBEYS(CATALOG_BEFORE_SERVING, NODES == 0 || SIZE(me.has_catalog) >= 2),
        write_root(); me.phase = serving)
   od
 }
@@ -569,8 +586,9 @@ end:
        root_dropped = late_dropped; forget_late_swap())
   /* Where nothing shows that etcd has gone back, it must not take the only record of a write. */
   STEP(ERA && !has_gone_back && !only_etcd_knew,
-       has_gone_back = 1; era = ERA != 3;
+       has_gone_back = 1; era = ERA < 3;
        root_epoch = 1; CLEAR_SET(root_set); root_set.nodes = FIRST_SET; FIRST_HEAD(root_head);
        root_dropped = 0; forget_late_swap())
+  STEP(AWAITS_ANNOUNCEMENT, era = 1)
   od
 }

@@ -80,6 +80,7 @@ struct HostActor : Actor<Shard> {
   }
 
   MachineId machine;
+  BootId boot = BootId::unknown;
   std::optional<VmBackends> vm;
 };
 
@@ -117,7 +118,7 @@ class Story {
   void start(HostActor& host, bool takes_over = false) {
     if (host.runs()) return;
     host.launch(ShardOptions{.cluster = "story",
-                             .host_machine = {host.machine, takes_over},
+                             .host_machine = {host.machine, takes_over, host.boot},
                              .secret = Bytes(32, 'a'),
                              .policy = "naive"},
                 Shard::Callbacks{.on_open = [&host](const VmBackends& vm) { host.vm.emplace(vm); },

@@ -29,10 +29,8 @@ class DropList {
     const uint64_t open = drops_.size() + pending_;
     return more == 0 || open == 0 || open + more <= tuning::kMaxOpenDrops;
   }
-  auto versions_that_fit() const {
-    return drops_ | std::views::take(tuning::kMaxOpenDrops) | std::views::transform(&Drop::version);
-  }
-  uint64_t last_that_fits() const { return settled_ + versions_that_fit().size(); }
+  auto those_that_fit() const { return drops_ | std::views::take(tuning::kMaxOpenDrops); }
+  uint64_t last_that_fits() const { return settled_ + those_that_fit().size(); }
   // The number of the last committed drop of any of these pages, or 0 if all are settled.
   uint64_t last_of(VmId vm, PageRange pages) const;
 

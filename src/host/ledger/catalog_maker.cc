@@ -23,6 +23,8 @@ CatalogMaker::CatalogMaker(Loop& loop, Signer& signer, Index& index, Epoch epoch
 }
 
 Task<> CatalogMaker::prepare() {
+  // A start that began again has had another maker, which took the changes.
+  for (const auto& [name, handle] : segments_.by_name()) segments_.mark_changed(name);
   YieldBudget yield_budget(loop_);
   for (const Serial name : segments_.take_changes()) {
     note_entry(name);

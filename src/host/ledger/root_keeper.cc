@@ -69,6 +69,9 @@ Task<Result<>> Ledger::update_root() {
     root_ = std::move(*read);
   }
   StoredRoot stored = *root_;
+  // START_STAYS_IN_ITS_ERA: a roll call cannot show that the disk is current.
+  if (heard_era_ && heard_era_ != stored.era.id() && index_.start_state().is_starting())
+    co_return fail(Code::unreachable);
   // A backup may be of a history that was abandoned, so the next start must judge this disk.
   if (has_successor(stored) || is_from_lost_future(stored.root.head())) {
     root_.reset();
@@ -186,8 +189,13 @@ pb::LedgerRoot Ledger::make_root(const pb::LedgerRoot& former) {
   root.set_issued_in(index_.start_state().confirmed_after());
   *root.mutable_set() = witnesses_.latest();
   *root.mutable_head() = head_;
-  for (const Version version : index_.drops().versions_that_fit())
-    root.add_dropped_versions(std::to_underlying(version));
+  for (const auto& [page, version] : index_.drops().those_that_fit()) {
+    // A catch-up that undoes a write takes the dropped copy back.
+    const VmState* vm = index_.find(page.vm);
+    const PageEntry present = vm ? vm->table.get(page.page) : PageEntry{};
+    if (present.version != version || !present.location.in_pool())
+      root.add_dropped_versions(std::to_underlying(version));
+  }
   return root;
 }
 

@@ -143,7 +143,8 @@ Task<uint32_t> Recovery::read_guest_mark(VmState& vm) {
   co_return mark;
 }
 
-Task<> Recovery::find_moved_pages() {
+Task<> Recovery::find_moved_pages(std::function<void()> on_undone_write) {
+  on_undone_write_ = std::move(on_undone_write);
   has_index_ = true;
   wait_.set("the pool, to find the pages that it moved while it ran on another disk");
   pb::Catalog catalog = heir_.catalog;
@@ -300,7 +301,7 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
     const bool has_moved = has_index_ && own.location.is_stored() && own.version == entry.version;
     const bool undoes_write = has_index_ && !has_moved && !own.location.is_lost() &&
                               vm->is_swap_disk() && !vm->is_being_removed && heir_.is_newest;
-    has_undone_a_write_ |= undoes_write;
+    if (undoes_write) on_undone_write_();
     if (has_moved ? own != entry : undoes_write || (own.location.is_lost() && heir_.is_newest))
       index_writer_.set_entry(*vm, ref.page, entry);
   }

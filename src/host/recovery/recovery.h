@@ -35,11 +35,11 @@ class Recovery {
   Task<> run();
   // Instead of run(), for a disk that is current although the host has run on another since. Each
   // page that the pool's catalog lists in the same version takes that place. So does a swap disk's
-  // page in any version, since the disk's own write to it was never answered.
-  Task<> find_moved_pages();
+  // page in any version, since the disk's own write to it was never answered. That is a change, so
+  // `on_undone_write` is called before it is appended.
+  Task<> find_moved_pages(std::function<void()> on_undone_write);
   // Whether an operator has told it to delete pages.
   bool has_discarded() const { return has_discarded_; }
-  bool has_undone_a_write() const { return has_undone_a_write_; }
 
  private:
   using Listed = std::vector<pb::Catalog::Segment>;
@@ -68,7 +68,7 @@ class Recovery {
   StartWait& wait_;
   Duration call_timeout_;
   bool has_discarded_ = heir_.is_discarded;
-  bool has_undone_a_write_ = false;
+  std::function<void()> on_undone_write_;
   bool has_index_ = false;  // In find_moved_pages().
   std::set<VmId> reserved_vms_;
   std::set<VmId> removed_vms_;              // Although the registry lists them.

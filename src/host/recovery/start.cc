@@ -42,7 +42,8 @@ struct Offer {
   std::string cost;
 };
 
-Offer offer_at(const Verdict& verdict, bool is_blank) {
+Offer offer_at(const Verdict& verdict, const Evidence::Disk& disk) {
+  const bool is_blank = disk.counter == CommitCounter{};
   switch (verdict.obstacle) {
     case Obstacle::restore:
       return {
@@ -79,6 +80,8 @@ Offer offer_at(const Verdict& verdict, bool is_blank) {
                                   ? "the pool nodes to start"
                                   : node_names(verdict.awaited) + " to answer or be retired";
       if (verdict.action == Action::recover) return {who + ", to recover after losing its disk"};
+      if (disk.state.is_overtaken() && verdict.obstacle == Obstacle::etcd)
+        return {who + ", to find the pages that it moved while it ran on another disk"};
       // A blank disk has nothing to trust. It may be an empty folder where the real one is missing.
       return {who + ", to confirm that its disk is current",
               is_blank ? pb::NO_REMEDY : pb::TRUST_DISK, is_blank ? "" : kCostOfTrust};
@@ -260,7 +263,7 @@ Task<> Start::wait_at(const Verdict& verdict, const Evidence& evidence) {
     co_return;
   }
   offered_ = verdict.obstacle;
-  auto [what, remedy, cost] = offer_at(verdict, is_blank);
+  auto [what, remedy, cost] = offer_at(verdict, evidence.disk);
   if (cost == kCostOfTrust && journal_.drops_last_commit()) {
     cost.insert(0,
                 "The last write to this disk is incomplete, as a power cut leaves it. If damage "

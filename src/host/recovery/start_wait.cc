@@ -34,9 +34,13 @@ Result<> StartWait::apply(pb::Remedy remedy, const std::optional<std::string>& s
 
 bool StartWait::take(pb::Remedy remedy) {
   if (!is_applied(remedy)) return false;
+  forget_order();
+  return true;
+}
+
+void StartWait::forget_order() {
   applied_ = pb::NO_REMEDY;
   set("its start to go on");
-  return true;
 }
 
 Task<bool> StartWait::unless_applied(pb::Remedy remedy, Task<> work) {

@@ -26,6 +26,7 @@ class StartWait {
   bool is_applied(pb::Remedy remedy) const { return applied_ == remedy; }
   // For an order that covers only the cost that was stated for it. Returns whether it was given.
   bool take(pb::Remedy remedy);
+  void forget_order();  // And withdraws those on offer.
 
   // Runs `work` to its end and returns true, or cancels it once the remedy is applied.
   Task<bool> unless_applied(pb::Remedy remedy, Task<> work);

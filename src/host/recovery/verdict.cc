@@ -115,6 +115,15 @@ bool is_unfinished(const pb::HostChange::StartState& state) {
          state.has_unfenced_since() || state.superseded_by() != 0;
 }
 
+// A start that was cut short may have heard an etcd that lacked this change. The witnesses' heads
+// do not count here, since a former daemon may have sent them after it was fenced.
+bool has_missed_a_counted_change(const Evidence& evidence) {
+  return evidence.etcd && evidence.disk.state.is_starting() &&
+         evidence.disk.counter.is_unchanged() &&
+         evidence.disk.counter.last_change() <
+             decode(evidence.etcd->root.head().counter()).last_change();
+}
+
 // Nodes are numbered in the order of their adding, so new ones betray those that came before them.
 std::vector<PoolNodeId> unlisted_nodes(const Evidence& evidence) {
   std::vector<PoolNodeId> unlisted;
@@ -216,11 +225,14 @@ Verdict judge(const Evidence& evidence) {
     is_open_ended |= !reached.is_unchanged();
   }
   const bool is_blank = disk.counter == CommitCounter{};
-  const bool is_behind = disk.counter < reached;
+  const bool has_lower_counter = disk.counter < reached;
+  // A start's first commit raises the counter above all others, before it has caught up.
+  const bool is_behind = has_lower_counter || disk.state.is_overtaken();  // DISK_NOTES_THE_CATCH_UP
   const bool is_recovered = disk.state.is_stand_in() && disk.counter.is_unchanged();
   const bool is_old =
       disk.state.recovering() || found.fork || (is_blank && found.is_known_to_pool) ||
-      (is_behind && (is_recovered || disk.counter.last_change() < reached.last_change()));
+      has_missed_a_counted_change(evidence) ||
+      (has_lower_counter && (is_recovered || disk.counter.last_change() < reached.last_change()));
   verdict.action = is_old ? Action::recover : is_behind ? Action::catch_up : Action::reboot;
   verdict.last_change = is_old ? reached.last_change() : disk.counter.last_change();
   verdict.is_open_ended = is_old ? is_open_ended : is_recovered && disk.state.is_open_ended();
@@ -245,8 +257,9 @@ Verdict judge(const Evidence& evidence) {
     return verdict;
   }
 
+  // A catch-up that has begun must be finished. That needs an epoch, and so etcd.
   const bool is_trusted =
-      !is_old && !is_blank && evidence.is_late &&
+      !is_old && !is_blank && evidence.is_late && (evidence.etcd || !disk.state.is_overtaken()) &&
       (evidence.overruled.contains(Obstacle::etcd) || evidence.overruled.contains(Obstacle::pool));
   if (!is_trusted && (!evidence.etcd || awaited)) {
     verdict.obstacle = evidence.etcd ? Obstacle::pool : Obstacle::etcd;

@@ -10,6 +10,7 @@
 #include "host/mover/cleaner.h"
 #include "host/mover/compactor.h"
 #include "host/pool_client/pool_client.h"
+#include "host/recovery/era_watch.h"
 #include "host/recovery/start.h"
 #include "host/shard/admission.h"
 #include "host/shard/reporter.h"
@@ -77,6 +78,7 @@ struct Shard::Parts {
 
   pb::HostChange::StartState start_state;  // Like the index's, with the pending changes.
   bool is_stepping_down = false;
+  EraWatch era_watch{machine};
   Scope scope;
 
   auto not_serving() const {
@@ -84,7 +86,10 @@ struct Shard::Parts {
   }
 
   Task<> begin_epoch(const StartPlan& plan);
-  Task<bool> take_over_pages(StartPlan& plan);
+  Task<> carry_out(StartPlan plan);
+  Task<> abandon_epoch();
+  Task<> finish_start();
+  Task<bool> take_over_pages(const StartPlan& plan);
   Task<> begin_recording(const StartPlan& plan, bool has_discarded);
   Task<> publish_start(const StartPlan& plan);
   void serve();
@@ -105,6 +110,7 @@ Task<> Shard::Parts::begin_epoch(const StartPlan& plan) {
 
   const pb::HostChange::StartState& earlier = index.start_state();
   const uint32_t incarnation = incarnation_of(plan.epoch);
+  start_state.Clear();
   start_state.set_boot(static_cast<uint32_t>(plan.epoch));
   start_state.set_is_stand_in(recovers || index_writer.is_stand_in());
   start_state.set_is_open_ended(verdict.is_open_ended);
@@ -135,25 +141,59 @@ Task<> Shard::Parts::begin_epoch(const StartPlan& plan) {
   journal.set_unchanged_since(verdict.last_change);
   journal.set_incarnation(incarnation);
   co_await commit_start_state(std::move(change));
+}
 
-  // After that commit, no head that the former daemon still sends can make this disk look old.
-  if (!verdict.outlasts_lease) co_return;
-  wait.set("the lease of its former machine to run out, which takes 33 s");
-  co_await outlast_lease(machine.loop);
-  wait.set("its start to go on");
+// It follows begin_epoch(), so no head that the former daemon still sends can make this disk look
+// old. It may be cancelled at any wait.
+Task<> Shard::Parts::carry_out(StartPlan plan) {
+  if (plan.verdict.outlasts_lease) {
+    wait.set("the lease of its former machine to run out, which takes 33 s");
+    co_await outlast_lease(machine.loop);
+    wait.set("its start to go on");
+  }
+  links.emplace(machine, index, index_writer, owner.id, plan.epoch, owner.has_pool,
+                [this, own = plan.epoch](Epoch higher) {
+                  scope.spawn(step_down(is_later_boot(higher, own), kTakenOver));
+                });
+  const bool has_discarded = co_await take_over_pages(plan);
+  co_await begin_recording(plan, has_discarded);
+  co_await publish_start(plan);
+}
+
+// Leaves the shard as a kill and a replay of its journal would.
+Task<> Shard::Parts::abandon_epoch() {
+  spdlog::warn("etcd was restored or has rebooted during this start, which therefore begins again");
+  reclaimer.reset();
+  pool.reset();
+  ledger.reset();
+  links.reset();
+  wait.forget_order();
+  co_await index_writer.durable();
+}
+
+Task<> Shard::Parts::finish_start() {
+  if (!start_state.is_starting() || is_stepping_down) co_return;
+  start_state.clear_is_starting();
+  start_state.clear_recovering();
+  start_state.clear_is_mixed();
+  co_await commit_start_state();
 }
 
 // Returns whether an operator has had pages discarded.
-Task<bool> Shard::Parts::take_over_pages(StartPlan& plan) {
+Task<bool> Shard::Parts::take_over_pages(const StartPlan& plan) {
   const Action action = plan.verdict.action;
   if (action != Action::recover && action != Action::catch_up) co_return false;
   Recovery recovery(machine, plan.inheritance, *links, index, index_writer, stats.corrupt_reads,
                     wait);
-  co_await (action == Action::recover ? recovery.run() : recovery.find_moved_pages());
-  if (recovery.has_undone_a_write()) {
-    rare_path<"recovery: a disk that comes back gives up an unanswered write">();
-    journal.set_unchanged_since({});
-    co_await index_writer.durable();
+  if (action == Action::recover) {
+    co_await recovery.run();
+  } else {
+    co_await recovery.find_moved_pages([this] {
+      rare_path<"recovery: a disk that comes back gives up an unanswered write">();
+      journal.set_unchanged_since({});
+    });
+    start_state.clear_is_overtaken();
+    co_await commit_start_state();
   }
   co_return recovery.has_discarded();
 }
@@ -202,12 +242,6 @@ Task<> Shard::Parts::publish_start(const StartPlan& plan) {
   if (!resumes && !is_trusted)
     is_trusted = !co_await unless_trusted("etcd, to record its start", ledger->await_first_root());
   if (is_trusted && !lease.is_held()) lease.waive();
-  if (resumes || is_stepping_down) co_return;
-  start_state.clear_is_starting();
-  start_state.clear_recovering();
-  start_state.clear_is_mixed();
-  start_state.clear_is_overtaken();
-  co_await commit_start_state();
 }
 
 void Shard::Parts::serve() {
@@ -298,21 +332,28 @@ Task<Result<>> Shard::start() {
                      std::bind_front(&SecretCheck::finish, &parts_->secret_check))
           .run();
   if (!plan) co_return fail(plan);
-  parts_->owner.has_pool |= plan->is_known_to_pool;
   const auto live_again = co_await keep_former_records(parts_->machine, parts_->index,
                                                        parts_->index_writer, parts_->local);
   if (!live_again) co_return fail(live_again);
   parts_->local.claim_extents(*live_again);
   if (const auto started = co_await parts_->journal.start(); !started) co_return started;
-  co_await parts_->begin_epoch(*plan);
-  parts_->links.emplace(
-      parts_->machine, parts_->index, parts_->index_writer, parts_->owner.id, plan->epoch,
-      parts_->owner.has_pool, [this, own = plan->epoch](Epoch higher) {
-        parts_->scope.spawn(parts_->step_down(is_later_boot(higher, own), kTakenOver));
-      });
-  const bool has_discarded = co_await parts_->take_over_pages(*plan);
-  co_await parts_->begin_recording(*plan, has_discarded);
-  co_await parts_->publish_start(*plan);
+  for (;;) {
+    parts_->owner.has_pool |= plan->is_known_to_pool;
+    co_await parts_->begin_epoch(*plan);
+    if (plan->verdict.action == Action::resume) {
+      co_await parts_->carry_out(*plan);
+      break;
+    }
+    if (co_await parts_->era_watch.run_within(plan->era.id(), parts_->carry_out(*plan)) ||
+        parts_->is_stepping_down)
+      break;
+    co_await parts_->abandon_epoch();
+    plan = co_await Start(parts_->machine, parts_->owner, parts_->journal, parts_->index,
+                          parts_->wait, /*check_secret=*/{})
+               .run();
+    if (!plan) co_return fail(plan);
+  }
+  co_await parts_->finish_start();
   if (parts_->is_stepping_down) co_await Promise().future();  // The process is about to halt.
   parts_->serve();
   co_return {};

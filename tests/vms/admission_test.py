@@ -22,6 +22,7 @@ class Kestrel(unittest.TestCase):
             (cluster.dir / folder).mkdir(parents=True, mode=0o700)
             (cluster.dir / folder / "nvm0").touch(mode=0o600)
             os.truncate(cluster.dir / folder / "nvm0", size)
+            (cluster.dir / folder / "nvm0.blank").touch()
         self.enterContext(cluster)
         for number in range(30):
             cluster.add_vm(f"vm{number}", size="16GiB", quota="6328MiB")

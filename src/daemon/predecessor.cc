@@ -1,6 +1,7 @@
 #include "daemon/predecessor.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 #include <sys/syscall.h>
 
 #include <csignal>
@@ -25,6 +26,10 @@ Result<Fd> Predecessor::replace() const {
   become_main_process();
   if (::syscall(SYS_pidfd_send_signal, process_.get(), SIGKILL, nullptr, 0) != 0 && errno != ESRCH)
     return fail_errno("cannot end the running daemon");
+  // The kernel frees a process's memory before its locks, which takes long for a large DRAM tier.
+  pollfd ended{.fd = process_.get(), .events = POLLIN};
+  if (TEMP_FAILURE_RETRY(::poll(&ended, 1, -1)) < 0)
+    return fail_errno("cannot wait for the running daemon to end");
   return take_lock(lock_file_);
 }
 

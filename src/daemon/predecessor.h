@@ -13,8 +13,8 @@ class Predecessor {
   // Fails unless a process holds the lock of this runtime folder.
   static Result<Predecessor> find(const std::filesystem::path& runtime);
 
-  // Makes this the main process of its systemd service, if it has one. Then it kills the other, and
-  // returns the folder's lock.
+  // Makes this the main process of its systemd service, if it has one. Then it kills the other,
+  // waits for its end however long that takes, and returns the folder's lock.
   Result<Fd> replace() const;
 
  private:

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <linux/fs.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <fstream>
 #include <thread>
@@ -20,16 +22,31 @@ namespace fs = std::filesystem;
 constexpr ByteView kNoteText = "This node's NVM is a block device. Bytes in use: ";
 constexpr ByteView kOwnMark = "tierswap";  // Each superblock and each start mark begins with it.
 
+// A daemon of release 0.2.0 could die and give up its claim while its writes went on.
+bool has_writes_in_flight(const Fd& device) {
+  struct stat about{};
+  ::fstat(device.get(), &about);
+  int reads = 0;
+  int writes = 0;
+  std::ifstream(
+      fmt::format("/sys/dev/block/{}:{}/inflight", major(about.st_rdev), minor(about.st_rdev))) >>
+      reads >> writes;
+  return writes > 0;
+}
+
 // The kernel grants O_EXCL only while no file system, array, volume or other daemon has the device.
-Result<Fd> open_exclusively(const fs::path& path) {
+Result<Fd> claim(const Fd& device, const fs::path& path) {
   for (Duration waited{};; waited += 2ms) {
-    Fd device(::open(path.c_str(), O_RDWR | O_EXCL | O_DIRECT | O_CLOEXEC));
-    if (device) return device;
-    if (errno != EBUSY) return fail_errno("cannot open " + path.native());
+    Fd claimed = reopen(device, O_RDWR | O_EXCL | O_DIRECT);
+    if (!claimed && errno != EBUSY) return fail_errno("cannot open " + path.native());
+    if (claimed && !has_writes_in_flight(claimed)) return claimed;
     if (waited >= tuning::kNvmLockTimeout) {
-      return fail(Code::conflict, path.native() +
-                                      " is in use: mounted, part of an array or a volume group, or "
-                                      "held by another process");
+      return fail(
+          Code::conflict,
+          path.native() + " is in use: " +
+              (claimed
+                   ? "another process's writes to it have not ended"
+                   : "mounted, part of an array or a volume group, or held by another process"));
     }
     std::this_thread::sleep_for(2ms);
   }
@@ -84,6 +101,18 @@ Result<> write_device_note(const fs::path& note, uint64_t size) {
   return sync_name(full);
 }
 
+bool is_claimed(const fs::path& device) {
+  return !Fd(::open(device.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC)) && errno == EBUSY;
+}
+
+Result<> take_over_block_device(const Fd& device, const fs::path& path) {
+  const Result<Fd> claimed = claim(device, path);
+  if (!claimed) return fail(claimed);
+  if (::dup3(claimed->get(), device.get(), O_CLOEXEC) < 0 || ::fdatasync(device.get()) != 0)
+    return fail_errno("cannot take over " + path.native());
+  return {};
+}
+
 Result<> extend_block_device(const Fd& device, const fs::path& note, uint64_t from, uint64_t size) {
   const std::array<uint64_t, 2> range = {from, size - from};
   if (::ioctl(device.get(), BLKZEROOUT, range.data()) != 0 || ::fdatasync(device.get()) != 0)
@@ -111,7 +140,9 @@ Result<FoundStorage> open_block_device(const fs::path& device, const fs::path& n
                 fmt::format("{} bytes of {} are in use, and that cannot shrink; set `nvm` back",
                             noted, device.native()));
   }
-  Result<Fd> opened = open_exclusively(device);
+  const Fd found(::open(device.c_str(), O_PATH | O_CLOEXEC));
+  if (!found) return fail_errno("cannot open " + device.native());
+  Result<Fd> opened = claim(found, device);
   if (!opened) return fail(opened);
   uint64_t whole = 0;
   if (::ioctl(opened->get(), BLKGETSIZE64, &whole) != 0)

@@ -13,6 +13,11 @@ namespace tierswap {
 Result<FoundStorage> open_block_device(const std::filesystem::path& device,
                                        const std::filesystem::path& note, uint64_t size);
 
+// Whether a file system, an array, a volume or a daemon has the device.
+bool is_claimed(const std::filesystem::path& device);
+// As take_over_file(). `device` itself then holds the claim, so that its writes keep that alive.
+Result<> take_over_block_device(const Fd& device, const std::filesystem::path& path);
+
 // Zeroes the part that is added, and then notes the new size.
 Result<> extend_block_device(const Fd& device, const std::filesystem::path& note, uint64_t from,
                              uint64_t size);

@@ -135,6 +135,10 @@ Result<> extend_file(const Fd& file, const fs::path& path, uint64_t from, uint64
                           format_size(size), path.native()));
 }
 
+Fd reopen(const Fd& file, int flags) {
+  return Fd(::open(("/proc/self/fd/" + std::to_string(file.get())).c_str(), flags | O_CLOEXEC));
+}
+
 Result<> take_over_file(const Fd& file, const fs::path& path) {
   if (const Result<> locked = lock(file, path); !locked) return locked;
   return ::fdatasync(file.get()) == 0 ? Result<>() : fail_errno("cannot sync " + path.native());

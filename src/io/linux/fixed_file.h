@@ -22,7 +22,11 @@ struct FoundStorage {
 Result<Fd> open_fixed_file(const std::filesystem::path& path, uint64_t size, bool may_grow = false,
                            bool uncached = false);
 
-// For a file that was opened while another process had it. Waits for the lock, and syncs.
+// Another open file description of the same file, whatever has become of its name.
+Fd reopen(const Fd& file, int flags);
+
+// For a file that was opened while another process had it. Takes the lock, and syncs. Fails with
+// `conflict` if the lock is still held after a few seconds.
 Result<> take_over_file(const Fd& file, const std::filesystem::path& path);
 
 // An empty file beside a new one, which exists before that gets its name. The owner removes it with

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/uio.h>
@@ -28,10 +30,6 @@ void answer(Loop& loop, Promise<T> promise, std::type_identity_t<T> result, Dura
           [promise = std::move(promise), result = std::move(result)]() mutable {
             promise.set(std::move(result));
           });
-}
-
-Fd reopen(const Fd& file, int flags) {
-  return Fd(::open(("/proc/self/fd/" + std::to_string(file.get())).c_str(), flags | O_CLOEXEC));
 }
 
 const std::string& name_of(const NvmFileOptions& options) {
@@ -61,12 +59,14 @@ class NvmFile final : public Nvm {
   uint64_t found_size() const override { return found_size_; }
   bool is_new() const override { return was_new_ && !is_accepted_; }
 
+  // The other process is dead by now, so giving up would leave the node without a daemon.
   Result<> lock() override {
-    if (options_.device.empty()) return take_over_file(file_, options_.path);
-    Result<FoundStorage> found = open_block_device(options_.device, options_.path, size());
-    if (!found) return fail(found);
-    device_claim_ = std::move(found->descriptor);
-    return {};
+    const auto take_over = options_.device.empty() ? take_over_file : take_over_block_device;
+    for (;;) {
+      const Result<> taken = take_over(file_, name_of(options_));
+      if (!failed_with(taken, Code::conflict)) return taken;
+      spdlog::warn("waiting for the last daemon's writes to {} to end", name_of(options_));
+    }
   }
 
   Future<Result<Bytes>> read(uint64_t offset, uint64_t length) override {
@@ -173,18 +173,14 @@ class NvmFile final : public Nvm {
   }
 
   Future<Result<>> persist(std::vector<NvmWrite> writes) override {
-    return persist_shared(std::make_shared<const std::vector<NvmWrite>>(std::move(writes)));
-  }
-
-  Future<Result<>> persist_shared(std::shared_ptr<const std::vector<NvmWrite>> writes) override {
-    for (const NvmWrite& write : *writes) {
+    for (const NvmWrite& write : writes) {
       ensure(holds(write.offset, write.data.size()) && write.offset % kSectorSize == 0 &&
                  write.data.size() % kSectorSize == 0,
              "a write is whole sectors of the file");
     }
     const Promise<Result<>> promise;
     writer_.run([this, promise, writes = std::move(writes)]() mutable -> Callback {
-      Callback done = answering(promise, write_blocking(*writes), options_.write_latency);
+      Callback done = answering(promise, write_blocking(writes), options_.write_latency);
       // The buffers are freed on the loop, whose allocator then reuses them for the next commit.
       return [done = std::move(done), writes = std::move(writes)]() mutable { done(); };
     });
@@ -194,7 +190,7 @@ class NvmFile final : public Nvm {
   void persist_apart(std::vector<NvmWrite> writes, std::function<void(Result<>)> done) override {
     apart_writer_.run_detached(
         [this, writes = std::move(writes), done = std::move(done)]() mutable {
-          const int error = write_all(synchronous_.get(), writes, options_.direct);
+          const int error = write_synchronously(writes);
           wait_until(loop_.now() + options_.write_latency);
           done(error == 0 ? still_exists() : failed("write", error));
         });
@@ -225,6 +221,19 @@ class NvmFile final : public Nvm {
     if (sector_size_ == kSectorSize) return write_all(file.get(), writes, options_.direct);
     const auto whole = in_large_sectors(file_.get(), writes);
     return whole ? write_all(file.get(), *whole, options_.direct) : whole.error();
+  }
+
+  // Not through a ring, since such a write could outlive the process, and `synchronous_` does not
+  // hold the lock. A thread that is within a system call keeps `file_` open.
+  int write_synchronously(std::span<const NvmWrite> writes) const {
+    for (const NvmWrite& write : writes) {
+      const SectorBuffer aligned(write.offset, write.data.size(), sector_size_);
+      std::ranges::copy(write.data, aligned.range().begin());
+      const ssize_t written = ::pwrite(synchronous_.get(), aligned.range().data(),
+                                       write.data.size(), static_cast<off_t>(write.offset));
+      if (written != std::ssize(write.data)) return written < 0 ? errno : EIO;
+    }
+    return 0;
   }
 
   Result<> write_blocking(std::span<const NvmWrite> writes) {
@@ -360,13 +369,12 @@ class NvmFile final : public Nvm {
   LinuxLoop& loop_;
   const NvmFileOptions options_;
   const uint64_t sector_size_;  // Of transfers. It is larger only for direct I/O to such a device.
-  const Fd file_;
+  const Fd file_;      // It holds the lock, which each write in flight through it keeps alive.
   const Fd uncached_;  // Opened once, so that a lack of descriptors sends no read to the cache.
   const Fd synchronous_;
   const uint64_t found_size_;
   const bool was_new_;
   std::atomic<bool> is_accepted_ = false;  // The node has written to it.
-  Fd device_claim_;                        // From lock().
   std::unique_ptr<ReadRing> ring_;
   ThreadPool readers_;
   ThreadPool writer_;
@@ -389,12 +397,22 @@ Result<uint64_t> bypass_cache(int file, const std::filesystem::path& path) {
                   " has no direct I/O in sectors of up to 4 KiB; turn nvm_direct off");
 }
 
+bool is_held_by_another(const Fd& file, const NvmFileOptions& options) {
+  if (options.device.empty())
+    return ::flock(file.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  return is_claimed(options.device);
+}
+
 Result<FoundStorage> open_in_use(const NvmFileOptions& options) {
   Fd file(::open(name_of(options).c_str(), O_RDWR | O_CLOEXEC));
   if (!file) return fail_errno("cannot open " + name_of(options));
   const uint64_t size =
       options.device.empty() ? ::lseek(file.get(), 0, SEEK_END) : size_in_device_note(options.path);
   if (size != options.size) return fail(Code::invalid, "a change of the NVM needs a restart");
+  if (!is_held_by_another(file, options)) {
+    return fail(Code::invalid, "it does not use " + name_of(options) +
+                                   ", and a change of the NVM needs a restart");
+  }
   return FoundStorage{std::move(file), size, false};
 }
 
@@ -411,9 +429,7 @@ Result<FoundStorage> open_storage(const NvmFileOptions& options) {
   struct stat found{};
   if (::fstat(file->get(), &found) != 0)
     return fail_errno("cannot examine " + options.path.native());
-  // Someone who wants a sparse file makes it beforehand, without any blocks.
-  const bool is_new =
-      found.st_blocks == 0 || ::access(blank_mark_of(options.path).c_str(), F_OK) == 0;
+  const bool is_new = ::access(blank_mark_of(options.path).c_str(), F_OK) == 0;
   return FoundStorage{std::move(*file), static_cast<uint64_t>(found.st_size), is_new};
 }
 

@@ -30,12 +30,15 @@ class Fences {
     fence.epoch = std::max(fence.epoch, epoch);
     if (is_proof) fence.proof = proof;
     journal_.append(pool_change::fence(owner, fence.epoch, fence.proof));
+    if (on_raise) on_raise(owner, fence.epoch);
   }
 
   Epoch highest(OwnerId owner) const { return of(owner).epoch; }
   const pb::HostSignature& proof_of(OwnerId owner) const { return of(owner).proof; }
 
   void forget(OwnerId retired) { fences_.erase(retired); }
+
+  std::function<void(OwnerId, Epoch)> on_raise;  // For whoever answers owners off the loop.
 
  private:
   struct Fence {

@@ -15,15 +15,16 @@ namespace tierswap {
 class LedgerStore {
  public:
   LedgerStore(Machine machine, Journal& journal, const PoolState& state,
-              const SegmentStore& segments, const Fences& fences, Catalogs& catalogs,
-              RecordLog& log)
+              const SegmentStore& segments, Fences& fences, Catalogs& catalogs, RecordLog& log)
       : journal_(journal),
         state_(state),
         segments_(segments),
         fences_(fences),
         catalogs_(catalogs),
         log_(log),
-        roots_(machine) {}
+        roots_(machine) {
+    fences.on_raise = std::bind_front(&RecordLog::fence, &log);
+  }
 
   void fold_log();  // Into the next commit.
   // Folds this host's records alone, and sends its next one through the loop and its checks.

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/rare_path.h"
+#include "format/checksum.h"
 #include "io/salvage.h"
 #include "pool/store/changes.h"
 #include "pool/witness/record_ring.h"
@@ -65,6 +66,7 @@ struct RecordLog::Shared : std::enable_shared_from_this<Shared> {
     bool takes_catalogs = false;
     pb::LedgerReceipt receipt;  // True once `batch` is durable.
     uint64_t batch = 0;
+    bool is_fenced = false;
   };
 
   Shared(Machine machine, Signal& filled) : machine(machine), filled(&filled) {}
@@ -171,7 +173,7 @@ Task<std::optional<pb::Reply>> RecordLog::Writer::try_record(pb::Request& reques
     const std::scoped_lock lock(log_->mutex);
     const auto found = log_->admitted.find(OwnerId{request.owner()});
     if (found == log_->admitted.end() || found->second.epoch != Epoch{request.epoch()} ||
-        !log_->accept(found->first, found->second, record, encoded))
+        found->second.is_fenced || !log_->accept(found->first, found->second, record, encoded))
       co_return std::nullopt;
     *reply.mutable_ledger_receipt() = found->second.receipt;
     batch = found->second.batch;
@@ -234,15 +236,30 @@ Task<bool> RecordLog::open() {
   co_return is_whole;
 }
 
+// A misread batch looks like a torn one, so it reads until the drive has twice given the same
+// bytes. A batch with a right checksum counts, whichever read found it.
+Task<RecordLog::Findings> RecordLog::read_ring(const pb::PoolChange::RecordLog& found) {
+  Findings findings;
+  std::set<uint64_t> whole_reads;
+  for (int read = 0; read < tuning::kMaxRecordLogReads && !findings.is_certain; ++read) {
+    Bytes bytes;
+    bool is_whole = true;
+    for (const uint32_t extent : found.extents()) {
+      const Salvaged part = co_await salvage(machine_.nvm, journal_.offset_of(ExtentId{extent}),
+                                             journal_.extent_bytes(), &Nvm::read_uncached);
+      bytes += part.bytes;
+      is_whole &= part.unreadable.empty();
+    }
+    findings.batches.merge(RecordRing::scan(bytes, found));
+    findings.is_certain = is_whole && !whole_reads.insert(checksum(bytes)).second;
+  }
+  co_return findings;
+}
+
 // The journal may have later catalogs than the first of these differences, which must not undo
 // them.
 Task<bool> RecordLog::replay(const pb::PoolChange::RecordLog& found) {
-  Bytes bytes;
-  for (const uint32_t extent : found.extents()) {
-    const uint64_t offset = journal_.offset_of(ExtentId{extent});
-    bytes += (co_await salvage(machine_.nvm, offset, journal_.extent_bytes())).bytes;
-  }
-  const std::map<uint64_t, pb::LoggedRecords> batches = RecordRing::scan(bytes, found);
+  const auto [batches, is_certain] = co_await read_ring(found);
   uint64_t end = std::max(found.first_batch(), machine_.rollback_marker.last_logged_batch() + 1);
   std::map<OwnerId, Serial> catalogs;
   const std::scoped_lock lock(shared_->mutex);
@@ -259,7 +276,9 @@ Task<bool> RecordLog::replay(const pb::PoolChange::RecordLog& found) {
       shared_->unfolded[owner].add(record);
     }
   }
-  co_return batches.size() == end - found.first_batch();
+  // Only the marker can show that no later batch lies in what could not be read.
+  co_return batches.size() == end - found.first_batch() &&
+      (is_certain || journal_.has_own_marker());
 }
 
 // While it has records to fold, the next difference must follow those, whatever else the journal
@@ -273,6 +292,14 @@ void RecordLog::admit(OwnerId owner, Epoch epoch, const pb::LedgerReceipt& recei
   } else {
     shared_->admitted[owner] = {epoch, takes_catalogs, receipt};
   }
+}
+
+// Rule 6 of lab/spec/ledger.md.
+void RecordLog::fence(OwnerId owner, Epoch highest) {
+  const std::scoped_lock lock(shared_->mutex);
+  const auto found = shared_->admitted.find(owner);
+  if (found != shared_->admitted.end() && found->second.epoch < highest)
+    found->second.is_fenced = true;
 }
 
 std::optional<pb::LedgerRecord> RecordLog::dismiss(OwnerId owner) {

@@ -8,7 +8,7 @@
 // connection's thread has a Writer.
 //
 // Invariant: a record that is acknowledged is durable in the log or in the journal. The log has one
-// copy only, so open() says whether it has lost any, as far as the rollback marker can tell.
+// copy only, so open() returns false if it has lost any, or if one may lie in what it cannot read.
 #pragma once
 
 #include <memory>
@@ -53,7 +53,9 @@ class RecordLog {
 
   // The receipt says what is durable in the journal.
   void admit(OwnerId owner, Epoch epoch, const pb::LedgerReceipt& receipt, bool takes_catalogs);
-  // Ends that, and hands over the host's records that are not folded yet.
+  // Leaves each further record of an earlier epoch to the loop, which refuses it.
+  void fence(OwnerId owner, Epoch highest);
+  // Ends the admission, and hands over the host's records that are not folded yet.
   std::optional<pb::LedgerRecord> dismiss(OwnerId owner);
 
   // A fold takes the records, appends them to the journal, and calls trim() before it waits.
@@ -65,6 +67,12 @@ class RecordLog {
   uint64_t written_bytes() const;
 
  private:
+  struct Findings {
+    std::map<uint64_t, pb::LoggedRecords> batches;
+    bool is_certain = false;  // That the ring has no others.
+  };
+
+  Task<Findings> read_ring(const pb::PoolChange::RecordLog& found);
   Task<bool> replay(const pb::PoolChange::RecordLog& found);
 
   Machine machine_;

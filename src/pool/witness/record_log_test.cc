@@ -95,6 +95,20 @@ TEST_F(LoggedRecord, IsShownToASuccessorWhoseFenceThenStopsTheNext) {
   EXPECT_TRUE(failed_with(outcome(owner.record(0, {})), Code::fenced));
 }
 
+TEST_F(LoggedRecord, IsRefusedAfterAFenceThatAnyRequestHasRaised) {
+  send_to_the_log_alone();
+  owner.epoch = make_epoch(2, 0);
+  pb::Request request;
+  request.mutable_list_segments();
+  ASSERT_TRUE(outcome(owner.call(0, request)));
+  owner.epoch = kFirstEpoch;
+  pb::LedgerRecord late;
+  *late.mutable_head()->mutable_number() = encode(TestOwner::name(99));
+  EXPECT_TRUE(failed_with(outcome(owner.record(0, late)), Code::fenced));
+  owner.epoch = make_epoch(2, 0);
+  EXPECT_TRUE(has_everything());
+}
+
 TEST_F(LoggedRecord, IsTakenFromNoOtherHost) {
   TestOwner other(pool, 1);
   other.id = owner.id;
@@ -117,6 +131,38 @@ TEST_F(LoggedRecord, IsMissedAfterARebootIfALaterOneSurvives) {
   node.lose_power();
   node.disk.flip_bit(first + 30);
   expect_other_ids_after_a_start();
+}
+
+TEST_F(LoggedRecord, IsMissedAfterARebootIfItCannotBeRead) {
+  const uint64_t last = send_to_the_log_alone();
+  node.lose_power();
+  node.disk.make_unreadable(last);
+  expect_other_ids_after_a_start();
+}
+
+TEST_F(LoggedRecord, IsNotSuspectedInABadBlockThatTheMarkerRulesOut) {
+  node.disk.make_unreadable(send_to_the_log_alone() + kBlockSize);
+  pool.start(0);
+  EXPECT_TRUE(has_everything());
+}
+
+TEST_F(LoggedRecord, OutlastsARebootWhicheverReadOfItGoesWrong) {
+  for (const auto how : {sim::Disk::Misread::wrong_bytes, sim::Disk::Misread::fails}) {
+    for (const int bad_read : {1, 2}) {
+      const uint64_t last = send_to_the_log_alone();
+      node.lose_power();
+      int reads = 0;
+      node.disk.on_read = [&](uint64_t offset, uint64_t length) {
+        if (last < offset || last >= offset + length) return;
+        ++reads == bad_read ? node.disk.misread(last, how) : node.disk.read_right_again(last);
+      };
+      pool.start(0);
+      node.disk.on_read = nullptr;
+      node.disk.read_right_again(last);
+      EXPECT_TRUE(has_everything());
+      replace_catalog();
+    }
+  }
 }
 
 TEST_F(LoggedRecord, DoesNotUndoALaterCatalogInAReplay) {

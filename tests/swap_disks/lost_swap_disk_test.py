@@ -1,17 +1,12 @@
 """After its host has lost its disk, a real Linux guest with a swap disk is brought back as the runbook says."""
 
-import re
 import shlex
 import unittest
 
 from tests.harness.cluster import Cluster
 from tests.harness.linux_guest import LinuxGuest
-from tests.harness.processes import ROOT, run, wait_until
-
-
-def runbook_commands(code):
-    section = re.search(rf"(?ms)^## {code}$(.*?)^## ", (ROOT / "docs" / "runbook.md").read_text())[1]
-    return re.findall(r"(?m)^ {4,}(\S.*)$", section)
+from tests.harness.processes import wait_until
+from tests.harness.runbook import commands_in, paste
 
 
 class LostSwapDiskTest(unittest.TestCase):
@@ -27,9 +22,7 @@ class LostSwapDiskTest(unittest.TestCase):
         lost = wait_until(lambda: [problem for problem in self.cluster.status()["problems"] if problem["code"] == "PAGES_LOST"], "PAGES_LOST")
         self.assertIn("free every page", str(lost))
 
-        vm = self.cluster.vm("vm0")
-        for command in runbook_commands("PAGES_LOST"):
-            run(*shlex.split(command.replace("SIZE_BYTES", str(vm["size_bytes"])).replace("URI", vm["uri"])), cwd=self.cluster.scratch)
+        self.assertEqual(paste(commands_in("PAGES_LOST").replace("NAME", "vm0"), self.cluster).returncode, 0)
         with self.boot() as guest:
             guest.expect("is up")
             guest.shell("mkswap /dev/vda && swapon -d /dev/vda")

@@ -1,7 +1,7 @@
 /* The rules of a host's lease. See README.md.
  *
  * The first machine's daemon runs on, restarts, is suspended, and gets its answers late. Its one
- * client connects and hangs up at will. A successor on another machine fences etcd and a pool of
+ * client reads at will. A successor on another machine fences etcd and a pool of
  * three, waits, and serves. It may restart or lose its disk meanwhile. One pool node may lose its
  * fence, and etcd may be restored once. Any message may be lost, since no step has to be taken.
  */
@@ -12,22 +12,20 @@
 #define ETCD NODES
 
 /* -DWITHOUT=NAME takes one rule out. */
-#define NEW_CONNECTION_NEEDS_THE_LEASE 1
-#define EXEMPTION_ENDS_WITH_THE_CONNECTION 2
-#define NEW_PROCESS_HAS_NO_LEASE 3
-#define TERM_RUNS_FROM_THE_QUESTION 4
-#define CLOCK_RUNS_WHILE_SUSPENDED 5
-#define MAJORITY_RENEWS 6
-#define ONLY_CAUGHT_UP_NODES_RENEW 7
-#define RESTORED_ETCD_RENEWS_AFTER_A_ROLL_CALL 8
-#define TAKING_OVER_NEEDS_AN_ORDER 9
-#define POOL_IS_FENCED_BEFORE_THE_WAIT 10
-#define ETCD_IS_FENCED_AFTER_THE_POOL 11
-#define WAIT_ALLOWS_FOR_A_SLOW_CLOCK 12
-#define DISK_NOTES_THE_WAIT 13
-#define ETCD_NOTES_THE_WAIT 14
-#define FORGOTTEN_MOVE_MEANS_A_WAIT 15
-#define POOL_IS_ASKED_TWICE 16
+#define EACH_ANSWER_NEEDS_THE_LEASE 1
+#define NEW_PROCESS_HAS_NO_LEASE 2
+#define TERM_RUNS_FROM_THE_QUESTION 3
+#define CLOCK_RUNS_WHILE_SUSPENDED 4
+#define MAJORITY_RENEWS 5
+#define ONLY_CAUGHT_UP_NODES_RENEW 6
+#define RESTORED_ETCD_RENEWS_AFTER_A_ROLL_CALL 7
+#define POOL_IS_FENCED_BEFORE_THE_WAIT 8
+#define ETCD_IS_FENCED_AFTER_THE_POOL 9
+#define WAIT_ALLOWS_FOR_A_SLOW_CLOCK 10
+#define DISK_NOTES_THE_WAIT 11
+#define ETCD_NOTES_THE_WAIT 12
+#define FORGOTTEN_MOVE_MEANS_A_WAIT 13
+#define POOL_IS_ASKED_TWICE 14
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -47,13 +45,11 @@ byte asked_of, question;
 bool is_accepted;          /* The answer is on its way. */
 bool first_needs_roll_call, has_missed_a_tick;
 
-mtype = { closed, waiting, admitted };
-mtype connection = closed;
-bool came_after_successor;
+bool is_reading, came_after_successor;
 
 mtype = { off, fencing, outlasting, serving };
 mtype successor = off;
-bool has_order, disk_notes_wait, is_in_second_round;
+bool disk_notes_wait, is_in_second_round;
 bool has_fenced[NODES];
 byte wait_left;
 
@@ -79,9 +75,9 @@ inline begin_round(is_second) {
   is_in_second_round = is_second
 }
 
-inline hang_up() {
-  connection = (WITHOUT == EXEMPTION_ENDS_WITH_THE_CONNECTION && connection == admitted -> admitted : closed);
-  came_after_successor = (connection == admitted && successor == serving)
+inline end_read() {
+  is_reading = false;
+  came_after_successor = false
 }
 
 /* With a new incarnation, which the first start takes, and any that has no rollback marker. */
@@ -129,23 +125,19 @@ end:
        lease = (WITHOUT == NEW_PROCESS_HAS_NO_LEASE -> TERM : 0);
        for (i : 0 .. NODES - 1) { accepted[i] = 0 }
        i = 0;
-       hang_up() }
+       end_read() }
 
-  /* Its client. Once that is admitted, no read looks at the lease. */
-  :: atomic { connection == closed -> connection = waiting; came_after_successor = (successor == serving) }
-  :: atomic { connection == waiting && OBEYS(NEW_CONNECTION_NEEDS_THE_LEASE, lease > 0) -> connection = admitted }
-  :: atomic { connection != closed -> hang_up() }
-  :: atomic { connection == admitted ->  /* It reads a page. */
+  /* Its client. A read that arrived before the successor served may still give the older page. */
+  :: atomic { !is_reading -> is_reading = true; came_after_successor = (successor == serving) }
+  :: atomic { is_reading && OBEYS(EACH_ANSWER_NEEDS_THE_LEASE, lease > 0) ->
        assert(!came_after_successor);
-       assert(successor != serving || has_order);
 #ifdef REACH
-       assert(lease > 0 || successor != serving)  /* Fails, which shows that the exemption is used. */
+       assert(successor != outlasting);  /* Fails, which shows that reads are answered at all. */
 #endif
-     }
+       end_read() }
 
   /* The successor. */
-  :: atomic { !has_order -> has_order = true }
-  :: atomic { successor == off && OBEYS(TAKING_OVER_NEEDS_AN_ORDER, has_order) -> start_successor(false) }
+  :: atomic { successor == off -> start_successor(false) }
   :: atomic { successor == fencing || successor == outlasting ->
        if
        :: start_successor(true)

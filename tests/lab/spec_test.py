@@ -43,11 +43,11 @@ class Models(unittest.TestCase):
     def test_a_catalog_that_comes_in_parts_is_the_one_that_was_made(self):
         self.expect_no_fault("catalog_parts.pml")
 
-    def test_a_replaced_machine_serves_no_new_client(self):
+    def test_a_replaced_machine_answers_no_read_that_follows_its_successors_start(self):
         self.expect_no_fault("lease.pml")
 
-    def test_yet_an_open_connection_outlives_the_lease(self):
-        self.assertIn("pan:1: assertion violated ((lease>0)", search("lease.pml", "-DREACH"))
+    def test_yet_it_answers_while_its_successor_waits(self):
+        self.assertIn("pan:1: assertion violated (successor!=", search("lease.pml", "-DREACH"))
 
 
 class Rules(unittest.TestCase):

@@ -16,7 +16,7 @@ POOL = ("pool/0", "pool/1", "pool/2")
 
 class HostAlone(host_start_test.HostStart):
     def setUp(self) -> None:
-        self.threads = self.enterContext(ThreadPoolExecutor(1))
+        self.threads = self.enterContext(ThreadPoolExecutor(2))
         self.start(64, pool_nodes=3, host_nvm="16MiB", pool_node_nvm="16MiB")
 
     def expect_a_new_client_to_wait_for(self, *nodes: str) -> None:
@@ -27,15 +27,17 @@ class HostAlone(host_start_test.HostStart):
             self.cluster.restart(node)
         self.assertEqual(set(versions.result()), {1})
 
-    def test_an_open_connection_outlives_the_lease_and_a_new_one_waits(self) -> None:
+    def test_open_and_new_connections_wait_once_the_lease_has_ended(self) -> None:
         with self.connect() as disk:
             self.assertEqual(disk.read(0, PAGE), host_start_test.contents(0, 1))
             self.cluster.kill("etcd/0", *POOL)
             self.cluster.signal(HOST, signal.SIGSTOP)
             time.sleep(LEASE_S)
             self.cluster.signal(HOST, signal.SIGCONT)
-            self.assertEqual(disk.read(PAGE, PAGE), host_start_test.contents(1, 1))
+            read = self.threads.submit(disk.read, PAGE, PAGE)
+            self.assertFalse(wait([read], timeout=3).done)
             self.expect_a_new_client_to_wait_for("etcd/0")
+            self.assertEqual(read.result(), host_start_test.contents(1, 1))
 
     def test_after_a_restart_every_connection_is_new(self) -> None:
         self.cluster.kill("etcd/0", *POOL, HOST)

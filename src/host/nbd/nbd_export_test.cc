@@ -232,7 +232,22 @@ struct LapsedLease : NbdExportTest {
   }
 };
 
-TEST_F(LapsedLease, AnOpenConnectionIsStillServed) { EXPECT_EQ(client.read(0, 1), "a"); }
+TEST_F(LapsedLease, AnOpenConnectionWaitsForARenewal) {
+  space.lost.insert(9000);
+  const std::array<std::pair<int64_t, int>, 4> errors = {
+      {{client.send_read(0, 1), 0},
+       {client.send_write(8999 * kPageSize, Bytes(kPageSize, '\0')), 0},
+       {client.send_read(9000 * kPageSize, kPageSize), EIO},
+       {client.send_read(0, 32 * kMiB), 0}}};
+  while (!space.lease.is_awaited() && nbd_aio_in_flight(client.nbd()) > 0) client.step();
+  run_for(client, 200ms);
+  for (const auto& [request, error] : errors)
+    ASSERT_EQ(nbd_aio_command_completed(client.nbd(), request), 0);
+  EXPECT_TRUE(space.lease.is_awaited());
+  space.lease.renew(loop.boot_time());
+  for (const auto& [request, error] : errors) EXPECT_EQ(client.finish(request), error);
+  EXPECT_EQ(client.read(0, 1), "a");
+}
 
 TEST_F(LapsedLease, ANewConnectionWaitsForARenewal) {
   Client late(loop, socket);

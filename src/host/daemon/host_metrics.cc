@@ -93,8 +93,8 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
                  shard.reachable_pool_nodes_size());
   metrics.number("lacks_third_record", "1 while changes to pool pages wait for a third record.",
                  labels, shard.lacks_third_record() ? 1 : 0);
-  metrics.number("awaits_lease", "1 while new clients of swap disks wait for the host's lease.",
-                 labels, shard.awaits_lease() ? 1 : 0);
+  metrics.number("awaits_lease", "1 while clients of swap disks wait for the host's lease.", labels,
+                 shard.awaits_lease() ? 1 : 0);
   for (const auto& [cause, bytes] : {std::pair{"cleaning", shard.cleaned_bytes()},
                                      {"demotion", shard.demoted_bytes()},
                                      {"promotion", shard.promoted_bytes()},

@@ -7,7 +7,7 @@
 namespace tierswap {
 
 void Lease::renew(BootTime asked_at) {
-  asked_at_ = std::max(asked_at_, asked_at);
+  asked_at_ = std::max(asked_at_.load(), asked_at);
   if (!is_younger_than(tuning::kLeaseTerm)) return;
   is_waived_ = false;
   renewed_.notify();

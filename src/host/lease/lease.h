@@ -1,13 +1,15 @@
 // A host daemon's assurance that no daemon on another machine serves in its place yet. The shard
-// owns it, and only the shard's loop may use it. A new process has none.
+// owns it, and only the shard's loop may use it, except where noted. A new process has none.
 //
 // Whoever learns that etcd or a quorum of the pool still accepts this daemon's epoch renews it. A
 // successor first makes both refuse that epoch, and then calls outlast_lease(). So while a lease is
 // held, no successor has served. lab/spec/lease.pml checks that.
 //
-// A client of a swap disk is served once the lease has held at any moment of its connection, and
-// from then on for as long as it stays connected. A memory guest needs no lease.
+// A swap disk answers a request only if the lease has held at some moment since that arrived. A
+// memory guest needs no lease.
 #pragma once
+
+#include <atomic>
 
 #include "io/signal.h"
 
@@ -22,20 +24,19 @@ class Lease {
   // By an operator's order. It then counts as held until a renewal takes effect.
   void waive();
 
-  bool is_held() const;
+  bool is_held() const;  // Any thread may call it.
   // Whether answers that come anyway have been missing for so long that one should be asked for.
   bool needs_renewal() const;
 
-  // Call it once the client's connection is open.
   Task<> await_held();
   bool is_awaited() const { return waiters_ > 0 && !is_held(); }
 
  private:
-  bool is_younger_than(Duration age) const { return loop_.boot_time() < asked_at_ + age; }
+  bool is_younger_than(Duration age) const { return loop_.boot_time() < asked_at_.load() + age; }
 
   Loop& loop_;
-  BootTime asked_at_ = BootTime::min();
-  bool is_waived_ = false;
+  std::atomic<BootTime> asked_at_ = BootTime::min();
+  std::atomic<bool> is_waived_ = false;
   size_t waiters_ = 0;
   Signal renewed_;
 };

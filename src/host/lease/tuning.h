@@ -5,7 +5,7 @@
 
 namespace tierswap::tuning {
 
-// So long may a host hear nobody, and still take new clients. A successor goes by its own value, so
+// So long may a host hear nobody, and still serve swap disks. A successor goes by its own value, so
 // no release may lower this while daemons with a higher one run.
 constexpr Duration kLeaseTerm = 30s;
 // The holder's clock may run up to 10% slow.

@@ -3,7 +3,7 @@
 // the VM's own. Destroying it ends its connections, that thread, and every task that uses the
 // space.
 //
-// A client's requests wait until the host's lease has held at some moment of its connection.
+// Without the host's lease, a new client's requests stay in its socket, so that none times out.
 #pragma once
 
 #include <filesystem>

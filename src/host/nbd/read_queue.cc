@@ -46,6 +46,7 @@ Task<> ReadQueue::serve(Read read, Charge charge, bool is_retry) {
       continue;
     }
     read.awaited = disk_.first_unreadable(read.offset, read.length);
+    if (!disk_.has_lease()) rechecks = 0;
     const bool is_stuck = !is_retry && rechecks >= tuning::kNbdRechecksBeforeParking;
     if (read.awaited || is_stuck) co_return park(read, std::move(charge));
   }

@@ -38,6 +38,7 @@ SwapDisk::SwapDisk(Loop& loop, Loop& shard, DiskBackend backend, Duration write_
 Task<Result<>> SwapDisk::read(uint64_t offset, std::span<char> into) {
   const Time arrived = loop_.now();
   const auto reads = co_await read_pages(pages_touched(offset, into.size()));
+  if (!has_lease()) co_await await_lease();
   if (!reads) co_return fail(reads);
   for (uint64_t skipped = offset % kPageSize; const PageRead& read : *reads) {
     into = into.subspan(read.bytes.copy(into.data(), into.size(), std::exchange(skipped, 0)));
@@ -48,6 +49,8 @@ Task<Result<>> SwapDisk::read(uint64_t offset, std::span<char> into) {
   schedule_report();
   co_return Result<>();
 }
+
+Task<> SwapDisk::await_lease() { co_await shard_.call(backend_.lease.await_held()); }
 
 Task<Result<std::vector<SwapDisk::PageRead>>> SwapDisk::read_pages(PageRange pages) {
   const bool came_alone = pages.count == 1 && reads_begun_ == reads_ended_;
@@ -156,7 +159,9 @@ Task<> SwapDisk::report_loop() {
 }
 
 Task<Result<>> SwapDisk::verify(uint64_t offset, uint64_t length) {
-  return shard_.call(pages_.verify(pages_touched(offset, length)));
+  const Result<> verified = co_await shard_.call(pages_.verify(pages_touched(offset, length)));
+  if (!has_lease()) co_await await_lease();
+  co_return verified;
 }
 
 std::optional<PageNo> SwapDisk::first_unreadable(uint64_t offset, uint64_t length) const {
@@ -202,6 +207,8 @@ Task<Result<>> SwapDisk::change_on_shard(Task<Result<>> change) {
   const Deferred count([&] { cancelled_ += has_ended ? 0 : 1; });
   const Result<> result = co_await shard_.call(std::move(change));
   has_ended = true;
+  // Zeros for a page that is free here change nothing, so no other node has heard of them.
+  if (result && !has_lease()) co_await await_lease();
   co_return result;
 }
 

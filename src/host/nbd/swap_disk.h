@@ -6,6 +6,9 @@
 //
 // A change joins the queue of the RangeLock as its task starts, before any wait. Reads take no
 // lock: one that overlaps an unanswered write may see each page from before that write or after it.
+//
+// A read, or a change that succeeds, returns only once the host holds its lease. A successor may
+// otherwise have changed the page: EACH_ANSWER_NEEDS_THE_LEASE in lab/spec/lease.pml.
 #pragma once
 
 #include <algorithm>
@@ -77,6 +80,7 @@ class SwapDisk {
   // The first page of a range whose read would have to wait for an unreachable pool.
   std::optional<PageNo> first_unreadable(uint64_t offset, uint64_t length) const;
   bool is_readable(PageNo page) const { return backend_.hints.is_readable(page); }
+  bool has_lease() const { return backend_.lease.is_held(); }
 
   // `data` is at most one chunk. It is copied as the task starts.
   Task<Result<>> write(uint64_t offset, ByteView data, OnTimeout on_timeout = OnTimeout::refuse);
@@ -100,6 +104,7 @@ class SwapDisk {
   };
 
   Task<Result<std::vector<PageRead>>> read_pages(PageRange pages);
+  Task<> await_lease();
   Task<> read_from_pool(PageRead& read);
   Task<Result<>> fetch_unread(std::span<PageRead> reads);
   Task<> choose_prefetches(PageRange read);

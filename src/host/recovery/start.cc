@@ -23,15 +23,13 @@ constexpr auto kWasReplaced =
     "this machine was replaced: its host has since been started on another, so this disk is old. "
     "Nothing was changed elsewhere. Disable this service. To move the host here instead, stop its "
     "other daemon and start this one once with --take-over, which gives up every page that is not "
-    "in the pool if anything was written on the other machine. Clients that stay connected to a "
-    "daemon there can go on reading old pages";
+    "in the pool if anything was written on the other machine";
 constexpr auto kRanElsewhere =
     "this host last ran on another machine, or this one has a new name, and nothing shows that its "
     "daemon has stopped. Nothing was changed elsewhere. Perhaps this machine was replaced by that "
     "one. Disable this service if so. Otherwise stop that daemon or switch its machine off, and "
     "start this one once with --take-over, which gives up every page that is neither on this disk "
-    "nor in the pool. If it still runs, clients that stay connected to it can go on reading old "
-    "pages";
+    "nor in the pool";
 constexpr auto kMoveWithoutPool =
     ". If the host has no pool, only etcd knows of the move, so wipe the other machine's disk: it "
     "could serve old pages if etcd's disks ever go back";

@@ -422,8 +422,7 @@ pb::ShardStatus Shard::status() const {
     status.set_waiting_for(parts.ledger->roll_call_waits_for());
   } else if (parts.lease.is_awaited()) {
     status.set_awaits_lease(true);
-    status.set_waiting_for(
-        "etcd or a majority of the pool nodes, to serve new clients of swap disks");
+    status.set_waiting_for("etcd or a majority of the pool nodes, to serve its swap disks");
   } else {
     return status;
   }
@@ -439,7 +438,7 @@ Result<> Shard::override_start(pb::Remedy remedy, const std::optional<std::strin
     return {};
   }
   if (remedy == pb::TRUST_DISK && parts_->lease.is_awaited()) {
-    spdlog::warn("an operator lets swap disks take new clients without a lease");
+    spdlog::warn("an operator lets swap disks answer without a lease");
     parts_->lease.waive();
     return {};
   }

@@ -39,6 +39,7 @@ void CatalogTracker::on_reply_from(const std::string& node, ByteView message) {
     if (other != node) stored_ = std::max(stored_, std::min(number, call->second));
   }
   stored_on_[node] = call->second;
+  unanswered_.erase(call);
   std::erase_if(unanswered_, [this](const auto& call) { return call.second <= stored_; });
 }
 

@@ -10,10 +10,24 @@
 #include "daemon/tuning.h"
 
 namespace tierswap {
+namespace {
+
+// Hypervisors pass through these on the way to their sockets, so the umask must not close them.
+void make_parents(const std::filesystem::path& folder) {
+  namespace fs = std::filesystem;
+  std::error_code ignored;
+  fs::path parent;
+  for (const fs::path& part : (folder / "").parent_path().parent_path()) {
+    if (fs::create_directory(parent /= part, ignored))
+      fs::permissions(parent, fs::perms::group_exec | fs::perms::others_exec, fs::perm_options::add,
+                      ignored);
+  }
+}
+
+}  // namespace
 
 Result<> make_private_folder(const std::filesystem::path& folder) {
-  std::error_code ignored;
-  std::filesystem::create_directories(folder.parent_path(), ignored);
+  make_parents(folder);
   struct stat found{};
   if ((::mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) ||
       ::stat(folder.c_str(), &found) != 0) {

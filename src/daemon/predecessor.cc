@@ -2,24 +2,70 @@
 
 #include <fmt/core.h>
 #include <poll.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <csignal>
+#include <fstream>
 
+#include "base/address.h"
 #include "daemon/files.h"
 #include "daemon/process.h"
 
 namespace tierswap {
+namespace {
+
+constexpr auto kHoldingsFile = "holdings";
+
+// Zero for a node that has none.
+dev_t number_of(const std::filesystem::path& device) {
+  struct stat about{};
+  ::stat(device.c_str(), &about);
+  return about.st_rdev;
+}
+
+bool may_collide(const std::string& one, const std::string& other) {
+  const auto is_one_ip = [](const std::string& host) {
+    return is_ip(host) && host != "0.0.0.0" && host != "::";
+  };
+  const Result<Address> a = parse_address(one);
+  const Result<Address> b = parse_address(other);
+  return a && b && a->port == b->port &&
+         (a->host == b->host || !is_one_ip(a->host) || !is_one_ip(b->host));
+}
+
+}  // namespace
+
+void note_holdings(const StorageConfig& config) {
+  std::ofstream(config.runtime / kHoldingsFile) << fmt::format(
+      "{} {} {} {}\n", ::getpid(), number_of(config.nvm_device), config.listen, config.metrics);
+}
 
 Result<Predecessor> Predecessor::find(const std::filesystem::path& runtime) {
   Predecessor found;
   found.lock_file_ = node_lock(runtime);
   const pid_t holder = lock_holder(found.lock_file_);
   found.process_ = Fd(static_cast<int>(::syscall(SYS_pidfd_open, holder, 0)));
+  std::ifstream note(runtime / kHoldingsFile);
+  if (pid_t writer = 0; note >> writer && writer == holder) {
+    Holdings& held = found.holdings_.emplace(Holdings{});
+    note >> held.device;
+    for (std::string address; note >> address;) held.addresses.push_back(address);
+  }
   if (found.process_ && lock_holder(found.lock_file_) == holder) return found;
   return fail(Code::not_found,
               fmt::format("no daemon is using {}, so there is none to replace; start one instead",
                           runtime.string()));
+}
+
+bool Predecessor::may_hold_port(const std::string& address) const {
+  return !holdings_ ||
+         std::ranges::any_of(holdings_->addresses, std::bind_front(may_collide, address));
+}
+
+bool Predecessor::may_hold_device(const std::filesystem::path& device) const {
+  return !holdings_ || holdings_->device == number_of(device);
 }
 
 Result<Fd> Predecessor::replace() const {

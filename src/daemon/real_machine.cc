@@ -18,6 +18,10 @@
 namespace tierswap {
 namespace {
 
+std::filesystem::path marker_path(const StorageConfig& config) {
+  return config.runtime / "witness0";
+}
+
 NvmFileOptions nvm_options(const StorageConfig& config, bool is_in_use) {
   return {.path = nvm_path(config),
           .device = config.nvm_device,
@@ -32,6 +36,11 @@ NvmFileOptions nvm_options(const StorageConfig& config, bool is_in_use) {
 }  // namespace
 
 std::filesystem::path nvm_path(const StorageConfig& config) { return config.data / "nvm0"; }
+
+bool has_run_since_boot(const StorageConfig& config) {
+  std::error_code ignored;
+  return std::filesystem::exists(marker_path(config), ignored);
+}
 
 MachineId this_machine(const StorageConfig& config) {
   std::string machine_id;
@@ -68,7 +77,7 @@ Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& conf
   auto nvm = open_nvm_file(loop, nvm_options(config, is_nvm_in_use));
   if (!nvm) return fail(nvm);
   note_first_mount(config);
-  auto rollback_marker = open_rollback_marker(config.runtime / "witness0");
+  auto rollback_marker = open_rollback_marker(marker_path(config));
   if (!rollback_marker) return fail(rollback_marker);
 
   RealMachine real;

@@ -11,6 +11,9 @@ namespace tierswap {
 // Hosts and pool nodes name their files alike, so that each finds and refuses the other's.
 std::filesystem::path nvm_path(const StorageConfig& config);
 
+// Whether the node has opened its NVM since the machine booted, as the runtime folder shows.
+bool has_run_since_boot(const StorageConfig& config);
+
 // Made of /etc/machine-id, the host name and the path of the runtime folder. Machines that were
 // cloned from one image may agree in all three.
 MachineId this_machine(const StorageConfig& config);

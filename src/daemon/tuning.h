@@ -14,6 +14,12 @@ constexpr Duration kLockPollInterval = 2ms;  // It adds to the time that a resta
 // For systemd to take note of a new main process. The old one serves meanwhile.
 constexpr Duration kServiceManagerTimeout = 30s;
 
+// A host that restarts keeps its guests waiting this long for the lookup of its own name. It then
+// serves them, and tries its ports again at intervals.
+constexpr Duration kOwnNameTimeout = 1s;
+constexpr Duration kOwnNamePollInterval = 2ms;
+constexpr Duration kPortRetryInterval = 500ms;
+
 // The metrics port asks for no certificate, so these bound what a stranger can hold open on it.
 constexpr size_t kMaxMetricsConnections = 16;
 constexpr size_t kMaxMetricsRequestBytes = 16 * kKiB;

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import socket
 import unittest
 
 from tests.harness.cluster import Cluster
@@ -44,7 +45,24 @@ class RefusedReload(unittest.TestCase):
         self.cluster.restart(HOST)
         self.cluster.wait_healthy()
         copy.contents[:] = original.contents
-        self.assert_refused("needs a restart", nvm_device=copy.attach())
+        self.assert_refused("needs a restart", nvm_device=(device := copy.attach()))
+        self.addCleanup(os.close, os.open(device, os.O_RDONLY | os.O_EXCL))  # As an array holds its drives.
+        self.assert_refused("needs a restart", nvm_device=device)
+
+    def test_a_port_that_is_taken(self) -> None:
+        taken = "%s:%d" % self.enterContext(socket.create_server(("127.0.0.1", 0))).getsockname()
+        self.assert_refused("Address already in use", metrics=taken)
+        self.assert_refused("Address already in use", listen=taken)
+        self.assert_refused("another port", metrics=self.node.setting("listen"))
+
+    def test_an_address_of_another_machine(self) -> None:
+        self.assert_refused("cannot listen", metrics="192.0.2.1:7401")
+
+    def test_a_folder_that_can_have_no_sockets(self) -> None:
+        self.assert_refused("use a shorter folder", sockets=str(self.cluster.scratch / ("long" * 30)))
+
+    def test_a_dram_tier_that_no_machine_has(self) -> None:
+        self.assert_refused("`dram` must be at most", dram="17TiB")
 
 
 if __name__ == "__main__":

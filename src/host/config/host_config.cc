@@ -11,6 +11,8 @@ namespace {
 constexpr uint32_t kMaxThreads = 64;
 // A page's location can name 2^23 extents, which have 2 MiB at most.
 constexpr uint64_t kMaxNvmBytes = 16 * 1024 * kGiB;
+// The DRAM tier allocates its empty hash tables at the start, a million of them for this size.
+constexpr uint64_t kMaxDramBytes = 16 * 1024 * kGiB;
 // By default, one part in so many of the machine's DRAM is left for the kernel, the hypervisors and
 // the daemon. For Kestrel's hosts that is 21 GiB, of which page tables may take 7.
 constexpr uint64_t kMemoryPerReserve = 16;
@@ -84,6 +86,7 @@ Result<> check(const HostConfig& config) {
   if (config.threads > kMaxThreads)
     return fail(Code::invalid, fmt::format("`threads` must be at most {}", kMaxThreads));
   if (config.nvm > kMaxNvmBytes) return fail(Code::invalid, "`nvm` must be at most 16TiB");
+  if (config.dram > kMaxDramBytes) return fail(Code::invalid, "`dram` must be at most 16TiB");
   if (config.write_budget != 0 && config.write_budget < kGiB)
     return fail(Code::invalid, "`write_budget` is for a whole day, and must be 0 or at least 1GiB");
   if (config.memory != 0 && config.memory < config.dram + kMiB)

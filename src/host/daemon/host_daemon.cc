@@ -1,14 +1,18 @@
 #include "host/daemon/host_daemon.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <fstream>
 
 #include "daemon/files.h"
 #include "daemon/key_updater.h"
 #include "daemon/mount_note.h"
+#include "daemon/port.h"
+#include "daemon/predecessor.h"
 #include "daemon/process.h"
 #include "daemon/real_machine.h"
+#include "daemon/tuning.h"
 #include "host/daemon/host_api.h"
 #include "host/daemon/host_control.h"
 #include "host/daemon/host_metrics.h"
@@ -73,6 +77,56 @@ Task<> announce_when_serving(const ShardThread& shard, const HostConfig& config,
   announce_ready(host_name(config.id));
 }
 
+struct Ports {
+  Port api;
+  Port metrics;
+};
+
+// Tries what a reload can get only once the running daemon has ended.
+Result<> check_successor(LinuxLoop& loop, const Predecessor& predecessor, const HostConfig& config,
+                         const HypervisorGroup& guests, Ports& ports) {
+  if (!predecessor.may_hold_device(config.nvm_device))
+    return fail(Code::invalid, "a change of `nvm_device` needs a restart");
+  for (Port* port : {&ports.api, &ports.metrics}) {
+    const Result<> usable = loop.run(port->check());
+    const bool will_be_free =
+        failed_with(usable, Code::conflict) && predecessor.may_hold_port(port->address());
+    if (!usable && !will_be_free) return usable;
+  }
+  const std::filesystem::path trial = config.socket_folder() / ".trial";
+  const auto socket = UnixListener::open(loop, trial);
+  return socket ? guests.share(trial, HypervisorGroup::kReadWrite) : fail(socket);
+}
+
+// Returns the node's lock. The running daemon is killed only after every check has passed.
+Result<Fd> replace_running_daemon(LinuxLoop& loop, const HostConfig& config,
+                                  const HypervisorGroup& guests, Ports& ports, ShardThread& shard,
+                                  const ShardOptions& options) {
+  const Result<Predecessor> predecessor = Predecessor::find(config.runtime);
+  if (!predecessor) return fail(predecessor);
+  Result<> ready = check_successor(loop, *predecessor, config, guests, ports);
+  if (ready) ready = shard.follow_running_daemon(options);
+  if (!ready) return fail(ready.error().code, "the running daemon stays: " + ready.error().message);
+  spdlog::info("replacing the running daemon");
+  Result<Fd> lock = predecessor->replace();
+  if (!lock) return lock;
+  if (const Result<> taken = shard.take_over_disk(); !taken) return fail(taken);
+  return lock;
+}
+
+enum class StartKind : uint8_t { first_since_boot, restart, reload };
+
+// Guests wait for a restart or a reload, which therefore go on without a port. But at a restart, a
+// port that is taken may be that of another daemon of this host.
+Result<> open_port(LinuxLoop& loop, Port& port, StartKind start, Port::Listen listen) {
+  if (start == StartKind::first_since_boot) return loop.run(port.open(std::move(listen)));
+  const Result<> opened = loop.run(port.open(listen, loop.now() + tuning::kOwnNameTimeout));
+  if (opened || (start == StartKind::restart && failed_with(opened, Code::conflict))) return opened;
+  spdlog::warn("{}; serving guests without that port, and trying it again", opened.error().message);
+  port.open_in_background(std::move(listen));
+  return {};
+}
+
 }  // namespace
 
 Result<> run_host(const HostConfig& config, const std::filesystem::path& config_file,
@@ -98,8 +152,15 @@ Result<> run_host(const HostConfig& config, const std::filesystem::path& config_
   const auto etcd = EtcdGateway::make(loop, config.node_etcd_options(host_name(config.id)));
   if (!etcd) return fail(etcd);
   ShardThread shard(loop, config, *guests);
-  if (replaces) lock = shard.replace_running_daemon(shard_options(config, *secret, machine));
-  if (!lock) return fail(lock);
+  Ports ports{{loop, config.listen}, {loop, config.metrics}};
+  StartKind start = has_run_since_boot(config) ? StartKind::restart : StartKind::first_since_boot;
+  if (replaces) {
+    start = StartKind::reload;
+    lock = replace_running_daemon(loop, config, *guests, ports, shard,
+                                  shard_options(config, *secret, machine));
+    if (!lock) return fail(lock);
+  }
+  note_holdings(config);
   KeyUpdater keys(loop, **etcd, config.tls, host_name(config.id), config.etcd_tls);
   Registration registration(loop, **etcd, config, machine.id);
   HostControl control(loop, config, registration, shard);
@@ -112,11 +173,17 @@ Result<> run_host(const HostConfig& config, const std::filesystem::path& config_
   Server server(loop, **network,
                 std::bind_front(answer, std::cref(config), std::ref(shard), std::ref(keys),
                                 std::ref(control)));
-  if (Result<> listening = server.listen(config.listen); !listening) return listening;
-  const auto metrics_server = MetricsServer::open(loop, config.metrics, [&] {
-    return report_health(loop, shard, control, keys, config.vm_metrics);
+  Result<> opened = open_port(loop, ports.api, start, std::bind_front(&Server::listen, &server));
+  if (!opened) return opened;
+  std::unique_ptr<MetricsServer> metrics_server;
+  const auto report = [&] { return report_health(loop, shard, control, keys, config.vm_metrics); };
+  opened = open_port(loop, ports.metrics, start, [&](const std::string& address) -> Result<> {
+    auto made = MetricsServer::open(loop, address, report);
+    if (!made) return fail(made);
+    metrics_server = std::move(*made);
+    return {};
   });
-  if (!metrics_server) return fail(metrics_server);
+  if (!opened) return opened;
   auto launch_socket = listen_for_launches(loop, config.socket_folder(), *guests);
   if (!launch_socket) return fail(launch_socket);
   const LaunchServer launch_server(loop, **network, **etcd, config, control, *guests,

@@ -5,7 +5,6 @@
 
 #include "base/size.h"
 #include "daemon/files.h"
-#include "daemon/predecessor.h"
 #include "host/daemon/tuning.h"
 #include "host/shard/stored_index.h"
 #include "io/linux/cores.h"
@@ -54,26 +53,24 @@ Result<> ShardThread::run_to_end(Task<Result<>> task) {
   return result;
 }
 
-Result<Fd> ShardThread::replace_running_daemon(const ShardOptions& options) {
-  const Result<Predecessor> predecessor = Predecessor::find(config_.runtime);
-  if (!predecessor) return fail(predecessor);
-  Result<> followed = open_machine(/*is_nvm_in_use=*/true);
-  if (followed) {
+Result<> ShardThread::follow_running_daemon(const ShardOptions& options) {
+  if (const Result<> opened = open_machine(/*is_nvm_in_use=*/true); !opened) return opened;
+  for (int attempt = 1;; ++attempt) {
     preloaded_ = std::make_shared<StoredIndex>(real_.machine(), options);
-    followed = run_to_end(preloaded_->follow(options.secret));
+    const Result<> followed = run_to_end(preloaded_->follow(options.secret));
+    if (!failed_with(followed, Code::conflict) || attempt == tuning::kMaxFollowingAttempts)
+      return followed;
   }
-  if (!followed)
-    return fail(followed.error().code, "the running daemon stays: " + followed.error().message);
-  spdlog::info("replacing the running daemon");
-  Result<Fd> lock = predecessor->replace();
-  if (!lock) return lock;
+}
+
+Result<> ShardThread::take_over_disk() {
   if (const Result<> locked = real_.machine().nvm.lock(); !locked) return fail(locked);
   has_replaced_ = true;
   if (const Result<> opened = run_to_end(preloaded_->journal.open()); !opened) {
     spdlog::info("reading the journal again from its start: {}", opened.error().message);
     preloaded_.reset();
   }
-  return lock;
+  return {};
 }
 
 // Nothing posted to the loop runs before the shard exists.

@@ -14,10 +14,11 @@ namespace tierswap {
 class ShardThread {
  public:
   ShardThread(LinuxLoop& control, const HostConfig& config, HypervisorGroup guests);
-  // Optional, before start(). Loads the index while the host's running daemon still serves, then
-  // ends that daemon and returns its lock. It blocks, and runs the shard's loop on the caller's
-  // thread.
-  Result<Fd> replace_running_daemon(const ShardOptions& options);
+  // For a daemon that replaces a running one, before start(). The first loads the index while the
+  // other still serves, and changes nothing. The second follows once the other has ended. They
+  // block, and run the shard's loop on the caller's thread.
+  Result<> follow_running_daemon(const ShardOptions& options);
+  Result<> take_over_disk();
   void start(ShardOptions options) {
     thread_ = std::thread(&ShardThread::run, this, std::move(options));
   }

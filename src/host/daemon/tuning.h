@@ -10,6 +10,9 @@ namespace tierswap::tuning {
 // loop does not pass for a dead host.
 constexpr Duration kShardStatusTimeout = 1s;
 
+// A reload reads the journal afresh if the running daemon has reused the part that it had reached.
+constexpr int kMaxFollowingAttempts = 5;
+
 // A change waits this long for its turn. Without etcd each one ahead of it takes many seconds to
 // fail, and docs/api.md promises an answer within 30 s.
 constexpr Duration kChangeQueueTimeout = 15s;

@@ -10,7 +10,7 @@ NINJA := ninja $(if $(JOBS),-j$(JOBS))
 
 .PHONY: all demo demo-vm bench-live live-programs deb clean format lint fingerprints
 .PHONY: test test-all test-kernels upgrade-test audit campaign tsan fuzz
-.PHONY: test-programs sanitized threads last-release guest kernels packages guest-packages test-packages kernel-packages
+.PHONY: test-programs sanitized threads releases guest kernels packages guest-packages test-packages kernel-packages
 
 all: $(BUILD)/build.ninja
 	$(NINJA) -C $(BUILD) tierswap tierswap-lab
@@ -53,12 +53,13 @@ sanitized: $(SANITIZED)/build.ninja
 threads: $(THREADS)/build.ninja
 	$(NINJA) -C $(THREADS) tierswap
 
-last-release:
-	tools/build-revision $(BUILD)
+releases:
+	tools/build-revision $(BUILD) 0.2.0
+	tools/build-revision $(BUILD) 0.1.0
 
-# Upgrades under load, to this build from that of the Git revision FROM. By default that is the last release.
+# Upgrades under load, to this build from each release. The Git revision FROM takes the place of the last one.
 upgrade-test: all guest test-packages
-	earlier=$$(tools/build-revision $(BUILD) $(FROM)) && TIERSWAP=$(abspath $(BUILD))/tierswap TIERSWAP_EARLIER=$$earlier \
+	earlier=$(if $(FROM),$$(tools/build-revision $(BUILD) $(FROM))) && TIERSWAP=$(abspath $(BUILD))/tierswap TIERSWAP_EARLIER=$$earlier \
 	  python3 -m unittest -v tests.operations.last_release_test
 
 audit: all test-packages

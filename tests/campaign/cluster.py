@@ -16,8 +16,8 @@ GUEST_GROUP = "nogroup"
 COMMAND_S = 150  # A command that takes longer has hung.
 
 
-def last_release() -> str:
-    return os.environ.get("TIERSWAP_EARLIER") or run(ROOT / "tools/build-revision", Path(TIERSWAP).parent, timeout=None).stdout.strip()
+def earlier_release() -> str:
+    return os.environ.get("TIERSWAP_EARLIER") or run(ROOT / "tools/build-revision", Path(TIERSWAP).parent, "0.1.0", timeout=None).stdout.strip()
 
 
 class Cluster:
@@ -27,7 +27,7 @@ class Cluster:
         self.top, self.dir, self.plan, self.verbose = Path(top), Path(top, "cluster"), plan, verbose
         self.history, self.rng = History(plan), random.Random(plan["seed"])
         self.nodes, self.closed, self.network = {}, False, Network(self)
-        self.programs = [last_release() if plan.get("opening") == "upgrade" else TIERSWAP]  # The last is the one that is installed.
+        self.programs = [earlier_release() if plan.get("opening") == "upgrade" else TIERSWAP]  # The last is the one that is installed.
         self.top.chmod(0o755)
         (self.top / "logs").mkdir()
         self.shim = compile_c("harness/disk.c", self.top / "disk.so", "-shared", "-fPIC")

@@ -1,6 +1,6 @@
-"""Whatever the last release has stored or started survives the upgrade to this build.
+"""Whatever an earlier release has stored or started survives the upgrade to this build.
 
-tools/build-revision builds that release from Git. TIERSWAP_EARLIER names another program to start from.
+tools/build-revision builds the releases from Git. TIERSWAP_EARLIER names a program that takes the place of the last one.
 """
 
 import contextlib
@@ -13,6 +13,7 @@ import signal
 import threading
 import time
 import unittest
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -25,6 +26,7 @@ from tests.operations.upgrade_test import PAGES, Load, WaitingDisk
 
 TIERS = ("dram_bytes", "local_bytes", "pool_bytes")
 ORDER = ("etcd", "pool", "host")  # Of starting, as in CHANGELOG.md.
+FIRST_RELEASE, LAST_RELEASE = "0.1.0", "0.2.0"
 
 
 def release_of(program: str) -> str:
@@ -32,11 +34,13 @@ def release_of(program: str) -> str:
 
 
 class UpgradeTest(unittest.TestCase):
+    release = LAST_RELEASE
     earlier: str
 
     @classmethod
     def setUpClass(cls) -> None:
-        cls.earlier = os.environ.get("TIERSWAP_EARLIER") or run(ROOT / "tools/build-revision", Path(TIERSWAP).parent, timeout=None).stdout.strip()
+        chosen = os.environ.get("TIERSWAP_EARLIER") if cls.release == LAST_RELEASE else None
+        cls.earlier = chosen or run(ROOT / "tools/build-revision", Path(TIERSWAP).parent, cls.release, timeout=None).stdout.strip()
 
     def start(self, **options: object) -> None:
         self.cluster = self.enterContext(Cluster(program=self.earlier, pool_node_nvm="256MiB", **options))
@@ -71,7 +75,20 @@ class UpgradeTest(unittest.TestCase):
 
 
 class RunningGuests(UpgradeTest):
-    def test_guests_of_both_kinds_keep_every_page_while_the_nodes_are_upgraded_together(self) -> None:
+    def upgrade_everything(self, let_disk_work: Callable[[], None]) -> None:
+        """One node at a time, with a reload for the hosts."""
+        for name in self.names:
+            if name.startswith("host"):
+                replaced = self.cluster.nodes[name]["pid"]
+                self.cluster.nodes[name]["argv"][0] = TIERSWAP
+                self.cluster.restart(name, extra=["--replace"])
+                wait_until(lambda: not is_running(replaced), self.cluster.logs)
+            else:
+                self.upgrade(name)
+            self.wait_whole()
+            let_disk_work()
+
+    def test_guests_of_both_kinds_keep_every_page_while_the_nodes_are_upgraded(self) -> None:
         self.start(hosts=2, sharing="none")
         disk = WaitingDisk(self.add_vm("disk", PAGES * PAGE))
         self.addCleanup(disk.close)
@@ -96,7 +113,7 @@ class RunningGuests(UpgradeTest):
         wait_until(lambda: all(self.earlier_bytes(name, tier) > 0 for name in ("disk", "memory") for tier in TIERS), "pages in every tier")
         linux.type("round")  # It checks every word that it has written, and writes again.
         linux.expect("under way")
-        self.upgrade(*self.names)
+        self.upgrade_everything(let_disk_work)
         self.wait_whole()
         let_disk_work()
         releases = dict.fromkeys(self.names, release_of(TIERSWAP))
@@ -109,6 +126,14 @@ class RunningGuests(UpgradeTest):
         work.result(5 * PATIENCE_S)
         self.assertFalse({"REFUSALS", "PAGES_LOST", "CORRUPTION"} & {problem["code"] for problem in self.cluster.status()["problems"]})
         self.assertIn("memory", self.cluster.command("vm", "ls").stdout)
+
+
+class RunningGuestsOfTheFirstRelease(RunningGuests):
+    release = FIRST_RELEASE
+
+    def upgrade_everything(self, let_disk_work: Callable[[], None]) -> None:
+        """All at once, since that release shares no protocol with this one."""
+        self.upgrade(*self.names)
 
 
 class StoredPages(UpgradeTest):
@@ -167,6 +192,46 @@ class StoredPages(UpgradeTest):
     def test_all_are_kept_if_reboots_interrupt_the_upgrade(self) -> None:
         self.interrupt_the_upgrade(reboots=True)
 
+    def test_a_disk_that_is_lost_after_the_upgrade_needs_no_order(self) -> None:
+        self.upgrade(*self.names)
+        self.wait_whole()
+        self.write(range(64))
+        in_pool = self.cluster.vm("disk")["pool_bytes"] // PAGE
+        self.cluster.crash("host/0", self.cluster.wipe)
+        self.wait_whole()
+        self.assertGreaterEqual(self.readable_pages(), in_pool // 2)
+
+    def test_its_rollback_marker_confirms_the_disk_while_nobody_else_can(self) -> None:
+        self.cluster.kill(*self.names)
+        self.start_this_build("host/0")
+        wait_until(lambda: any(vm["local_bytes"] for vm in self.cluster.status()["vms"]), self.cluster.logs)
+        self.start_this_build(*self.names[:-1])  # A new client needs the host to have a lease.
+        self.assertEqual(self.readable_pages(), PAGES)
+
+    def vouch_for_the_earlier_catalog(self) -> None:
+        """The witnesses do, so no order is given."""
+
+    def test_a_host_with_an_old_disk_recovers_from_what_the_earlier_release_has_signed(self) -> None:
+        old_disk = self.cluster.snapshot("host/0")
+        self.write(range(PAGES))
+        in_pool = self.earlier_bytes("disk", "pool_bytes") // PAGE
+        self.cluster.kill(*self.names)
+        self.cluster.roll_back("host/0", old_disk)
+        self.start_this_build(*self.names)
+        self.vouch_for_the_earlier_catalog()
+        self.wait_whole()
+        self.assertGreaterEqual(self.readable_pages(), in_pool // 2, "the catalog lags, but not that far")
+
+
+class StoredPagesOfTheFirstRelease(StoredPages):
+    """That release had another disk format, another protocol and no witnesses."""
+
+    release = FIRST_RELEASE
+
+    def vouch_for_the_earlier_catalog(self) -> None:
+        wait_until(lambda: "trust-catalog" in self.cluster.command("status").stdout, self.cluster.logs)
+        self.cluster.command("host", "trust-catalog", 0, "--force")
+
     def upgrade_late(self, late: str) -> None:
         self.upgrade(*(name for name in self.names if name != late))
         wait_until(lambda: any(problem["node"] == late and "share a protocol" in problem["detail"] for problem in self.cluster.status()["problems"]),
@@ -181,15 +246,6 @@ class StoredPages(UpgradeTest):
     def test_so_is_a_host(self) -> None:
         self.upgrade_late("host/0")
 
-    def test_a_disk_that_is_lost_after_the_upgrade_needs_no_order(self) -> None:
-        self.upgrade(*self.names)
-        self.wait_whole()
-        self.write(range(64))
-        in_pool = self.cluster.vm("disk")["pool_bytes"] // PAGE
-        self.cluster.crash("host/0", self.cluster.wipe)
-        self.wait_whole()
-        self.assertGreaterEqual(self.readable_pages(), in_pool // 2)
-
     def test_the_earlier_release_then_leaves_the_disks_alone(self) -> None:
         self.upgrade(*self.names)
         self.wait_whole()
@@ -202,25 +258,6 @@ class StoredPages(UpgradeTest):
             self.start_this_build(name)
             self.wait_whole()
         self.assertEqual(self.readable_pages(), PAGES)
-
-    def test_its_rollback_marker_confirms_the_disk_while_nobody_else_can(self) -> None:
-        self.cluster.kill(*self.names)
-        self.start_this_build("host/0")
-        wait_until(lambda: any(vm["local_bytes"] for vm in self.cluster.status()["vms"]), self.cluster.logs)
-        self.start_this_build(*self.names[:-1])  # A new client needs the host to have a lease.
-        self.assertEqual(self.readable_pages(), PAGES)
-
-    def test_a_host_with_an_old_disk_recovers_from_what_the_earlier_release_has_signed(self) -> None:
-        old_disk = self.cluster.snapshot("host/0")
-        self.write(range(PAGES))
-        in_pool = self.earlier_bytes("disk", "pool_bytes") // PAGE
-        self.cluster.kill(*self.names)
-        self.cluster.roll_back("host/0", old_disk)
-        self.start_this_build(*self.names)
-        wait_until(lambda: "trust-catalog" in self.cluster.command("status").stdout, self.cluster.logs)
-        self.cluster.command("host", "trust-catalog", 0, "--force")
-        self.wait_whole()
-        self.assertGreaterEqual(self.readable_pages(), in_pool // 2, "the catalog lags, but not that far")
 
     def trust_catalog_if_asked(self) -> None:
         wait_until(lambda: self.cluster.status()["healthy"] or not self.cluster.command("host", "trust-catalog", 0, "--force", check=False).returncode,
@@ -260,6 +297,8 @@ class StoredPages(UpgradeTest):
 
 
 class UndoneUpgrade(UpgradeTest):
+    release = FIRST_RELEASE
+
     def test_the_earlier_release_gives_a_running_guest_no_page_that_died_without_the_pool(self) -> None:
         pages, changed = 6000, range(500, 900)
         cluster = self.enterContext(Cluster(sharing="none", etcd_nodes=1, host_nvm="8MiB", host_dram="0"))

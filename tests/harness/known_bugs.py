@@ -1,24 +1,29 @@
-"""Marks a test that shows a bug of docs/known-bugs.md, so that it is expected to fail."""
+"""Marks a test that shows one of the README's known issues, so that it is expected to fail."""
 
 import functools
 import re
+import unittest
+from collections.abc import Callable
+
+Test = Callable[..., None]
 
 
-def known_bug(name, shows_as):
-    """The test may fail only with an AssertionError that matches `shows_as`. Any other failure still counts.
+def known_bug(name: str, shows_as: str, is_race: bool = False) -> Callable[[Test], Test]:
+    """The test must fail with an AssertionError that matches `shows_as`. Any other failure still counts.
 
-    It may also pass, since some bugs are races. tools/run-tests lists those that failed as expected.
+    So does a pass, unless the bug `is_race`. tools/run-tests lists those that failed as expected.
     """
 
-    def mark(test):
+    def mark(test: Test) -> Test:
         @functools.wraps(test)
-        def marked(self):
+        def marked(self: unittest.TestCase) -> None:
             try:
                 test(self)
             except AssertionError as failure:
                 if not re.search(shows_as, str(failure)):
                     raise
                 self.skipTest(f"expected failure: bug {name}")
+            self.assertTrue(is_race, f"bug {name} did not show: if it is fixed, remove this mark and its line in the README")
 
         return marked
 

@@ -1,0 +1,28 @@
+"""The mark of an expected failure lets nothing else through."""
+
+import unittest
+
+from tests.harness.known_bugs import known_bug
+
+
+class Mark(unittest.TestCase):
+    def test_the_known_failure_is_a_skip(self) -> None:
+        with self.assertRaisesRegex(unittest.SkipTest, "bug example"):
+            self.marked("a write is refused")
+
+    def test_another_failure_counts(self) -> None:
+        with self.assertRaisesRegex(AssertionError, "stale"):
+            self.marked("a stale page")
+
+    def test_a_pass_counts_unless_the_bug_is_a_race(self) -> None:
+        with self.assertRaisesRegex(AssertionError, "did not show"):
+            self.marked(None)
+        self.marked(None, is_race=True)
+
+    def marked(self, failure: str | None, is_race: bool = False) -> None:
+        mark = known_bug(name="example", shows_as="refused", is_race=is_race)
+        mark(lambda test: test.assertIsNone(failure))(self)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -39,18 +39,26 @@ void print_json(const ClusterView& view, const std::vector<Problem>& problems) {
   fmt::print("{}\n", status.dump(2));
 }
 
-// Names up to `max_nodes` nodes for each kind of problem.
+// Names up to `max_nodes` nodes for each kind of problem, each under its own advice.
 std::vector<std::string> problem_lines(std::span<const Problem> problems, size_t max_nodes) {
   std::vector<std::string> lines;
   while (!problems.empty()) {
     const Problem& first = problems.front();
     const size_t alike = std::ranges::count(problems, first.code, &Problem::code);
     if (max_nodes > 1) lines.emplace_back();
-    lines.push_back(fmt::format("{}: {}", first.code, first.advice));
-    for (const Problem& problem : problems.first(std::min(alike, max_nodes))) {
+    const size_t named = std::min(alike, max_nodes);
+    std::optional<std::string_view> advice;
+    for (const Problem& problem : problems.first(named)) {
+      if (std::exchange(advice, problem.advice) != problem.advice)
+        lines.push_back(fmt::format("{}: {}", problem.code, problem.advice));
       lines.push_back(fmt::format("  {}: {}", problem.node, problem.detail));
     }
-    if (alike > max_nodes) lines.back() += fmt::format(" (and {} more)", alike - max_nodes);
+    if (const auto rest = problems.subspan(named, alike - named); !rest.empty()) {
+      const bool is_same =
+          std::ranges::all_of(rest, [&](const Problem& it) { return it.advice == advice; });
+      lines.back() += fmt::format(" (and {} more{})", rest.size(),
+                                  is_same ? "" : "; `--json` has the advice for each");
+    }
     problems = problems.subspan(alike);
   }
   return lines;

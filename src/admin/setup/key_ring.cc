@@ -32,22 +32,32 @@ Result<KeyRing> KeyRing::open(const ClusterFolder& folder) {
   const Result<Authority> authority = folder.read_authority();
   if (!authority) return fail(authority);
   KeyRing ring(folder.path(), *admin, *authority);
-  ring.add_holders_in(folder.path() / "keys");
+  Result<> added = ring.add_holders_in(folder.path() / "keys");
   std::error_code ignored;
-  for (const fs::path& node : fs::directory_iterator(folder.path() / "config", ignored))
-    ring.add_holders_in(node);
+  for (const fs::path& node : fs::directory_iterator(folder.path() / "config", ignored)) {
+    if (added) added = ring.add_holders_in(node);
+  }
+  if (!added) return fail(added);
   return ring;
 }
 
-void KeyRing::add_holders_in(const fs::path& folder) {
+// Nothing shows which of two certificates of one name is in use: the scheduler has no config here.
+Result<> KeyRing::add_holders_in(const fs::path& folder) {
   std::error_code ignored;
   for (const fs::path& file : fs::directory_iterator(folder, ignored)) {
     if (file.extension() != ".crt") continue;
     const Result<Certificate> found = Certificate::read(file);
     if (!found || !found->is_signed_by(authority()) || found->has_key_of(authority())) continue;
     const std::string name = found->name().value_or("");
-    holders_.try_emplace(name, file, *found, is_retired(admin_, name));
+    const auto [holder, is_new] =
+        holders_.try_emplace(name, file, *found, is_retired(admin_, name));
+    if (is_new) continue;
+    return fail(Code::conflict,
+                fmt::format("{} and {} are both certificates of {}; move the one that is not in "
+                            "use out of {}",
+                            holder->second.file.string(), file.string(), name, folder_.string()));
   }
+  return {};
 }
 
 Result<KeyRing::Holder> KeyRing::find(const std::string& name) const {

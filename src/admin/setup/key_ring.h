@@ -48,7 +48,7 @@ class KeyRing {
   KeyRing(std::filesystem::path folder, AdminConfig admin, Authority authority)
       : folder_(std::move(folder)), admin_(std::move(admin)), authority_(std::move(authority)) {}
 
-  void add_holders_in(const std::filesystem::path& folder);
+  Result<> add_holders_in(const std::filesystem::path& folder);
   std::vector<std::string> hosts_of(const std::string& name) const;
   Result<> add_revocations(Revocations more);
   Result<> write_everywhere(const std::filesystem::path& name, const std::string& contents) const;

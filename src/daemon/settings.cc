@@ -83,7 +83,8 @@ struct Writer {
   std::string operator()(const uint64_t* size) const {
     if (*size % kGiB == 0) return fmt::format(R"("{}GiB")", *size / kGiB);
     if (*size % kMiB == 0) return fmt::format(R"("{}MiB")", *size / kMiB);
-    return std::to_string(*size);
+    if (*size % kKiB == 0) return fmt::format(R"("{}KiB")", *size / kKiB);
+    return fmt::format(R"("{}B")", *size);
   }
 
   std::string operator()(const std::vector<std::string>* items) const {
@@ -98,6 +99,24 @@ struct Writer {
     return quoted.str();
   }
 };
+
+std::string place_of(std::string_view key, const toml::node& node, const fs::path& file) {
+  return fmt::format("{}:{}: `{}`", file.string(), node.source().begin.line, key);
+}
+
+// Whoever writes `dram = 16` does not mean bytes.
+Result<> check_units(const toml::table& table, const fs::path& file, const Settings& settings) {
+  for (const Setting& setting : settings) {
+    const toml::node* node = table.get(setting.key);
+    const auto* size = std::get_if<uint64_t*>(&setting.target);
+    if (node == nullptr || size == nullptr) continue;
+    const Result<uint64_t> meant = parse_memory_size(node->value_or(std::to_string(**size)));
+    if (meant) continue;
+    return fail(Code::invalid,
+                fmt::format("{}: {}", place_of(setting.key, *node, file), meant.error().message));
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -116,15 +135,15 @@ Result<toml::table> parse_toml(const fs::path& file) {
 
 Result<> read_settings(const fs::path& file, const Settings& settings) {
   const Result<toml::table> table = parse_toml(file);
-  return table ? read_table(*table, file, settings) : fail(table);
+  const Result<> read = table ? read_table(*table, file, settings) : fail(table);
+  return read ? check_units(*table, file, settings) : read;
 }
 
 Result<> read_table(const toml::table& table, const fs::path& file, const Settings& settings,
                     const std::vector<std::string_view>& nested) {
   for (const auto& [key, node] : table) {
     if (std::ranges::count(nested, key.str()) > 0) continue;
-    const std::string where =
-        fmt::format("{}:{}: `{}`", file.string(), node.source().begin.line, key.str());
+    const std::string where = place_of(key.str(), node, file);
     const auto setting = std::ranges::find_if(settings, [name = key.str()](const Setting& it) {
       return it.key == name || (!name.empty() && it.former_key == name);
     });

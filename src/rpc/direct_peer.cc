@@ -13,7 +13,7 @@ class DirectPeer::Call {
   // The caller holds the lock.
   Call(std::shared_ptr<Shared> shared, Time deadline)
       : shared_(std::move(shared)),
-        connection_(std::move(shared_->free.back())),
+        line_(std::move(shared_->free.back())),
         resets_(shared_->resets),
         id_(++shared_->last_id),
         deadline_(deadline) {
@@ -24,8 +24,10 @@ class DirectPeer::Call {
   ~Call() {
     const std::scoped_lock lock(shared_->mutex);
     --shared_->in_use;
-    if (!connection_->is_open() || resets_ != shared_->resets) return;
-    shared_->free.push_back(std::move(connection_));
+    if (!line_.connection->is_open() || resets_ != shared_->resets) return;
+    line_.late_replies += was_answered_ ? 0 : 1;
+    if (line_.late_replies <= tuning::kMaxLateDirectReplies)
+      shared_->free.push_back(std::move(line_));
     uint32_t& skipped = shared_->skipped_last_time;
     skipped = was_answered_ ? 0 : std::min(2 * skipped + 1, tuning::kMaxDirectCallsSkipped);
     shared_->calls_to_skip = skipped / 2;
@@ -33,30 +35,33 @@ class DirectPeer::Call {
 
   void send(pb::Request request) {
     request.set_id(id_);
-    connection_->send(request.SerializeAsString());
+    line_.connection->send(request.SerializeAsString());
   }
 
-  // The replies to earlier calls that gave up on this connection are passed over.
+  // The replies to earlier calls that gave up on this connection are passed over. On a real
+  // connection each of those nests another call, so no more are taken than are due.
   static void wait(std::unique_ptr<Call> call, OnReply then) {
-    BlockingConnection& connection = *call->connection_;
+    BlockingConnection& connection = *call->line_.connection;
     const Time deadline = call->deadline_;
     connection.receive(deadline, [call = std::move(call),
                                   then = std::move(then)](std::optional<Bytes> message) mutable {
       pb::Reply reply;
       const bool is_reply = message && reply.ParseFromString(*message);
-      if (is_reply && reply.id() != call->id_) {
+      const bool is_answer = is_reply && reply.id() == call->id_;
+      if (is_reply && !is_answer && call->line_.late_replies > 0) {
+        --call->line_.late_replies;
         rare_path<"rpc: a direct call gets an earlier one's reply">();
         return wait(std::move(call), std::move(then));
       }
-      call->was_answered_ = is_reply;
+      call->was_answered_ = is_answer;
       call.reset();
-      then(is_reply ? std::optional(std::move(reply)) : std::nullopt);
+      then(is_answer ? std::optional(std::move(reply)) : std::nullopt);
     });
   }
 
  private:
   const std::shared_ptr<Shared> shared_;
-  std::unique_ptr<BlockingConnection> connection_;
+  Line line_;
   const uint64_t resets_;
   const uint64_t id_;
   const Time deadline_;
@@ -96,7 +101,7 @@ Task<> DirectPeer::connect() {
     co_await loop_.sleep(tuning::kReconnectRetry.max_delay);
   } else if (resets == shared_->resets) {
     const std::scoped_lock lock(shared_->mutex);
-    shared_->free.push_back(std::move(*connected));
+    shared_->free.push_back({std::move(*connected)});
     shared_->is_short = false;
   }
 }

@@ -34,9 +34,13 @@ class DirectPeer {
   void reset();
 
  private:
+  struct Line {
+    std::unique_ptr<BlockingConnection> connection;
+    uint32_t late_replies = 0;  // Still to come, for calls that gave up.
+  };
   struct Shared {
     std::mutex mutex;
-    std::vector<std::unique_ptr<BlockingConnection>> free;
+    std::vector<Line> free;
     size_t in_use = 0;
     uint64_t resets = 0;
     uint64_t last_id = 0;

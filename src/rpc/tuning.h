@@ -59,6 +59,8 @@ constexpr Duration kDirectCallTimeout = 3ms;
 constexpr size_t kMaxDirectConnections = 4;
 // Timeouts in a row make more and more calls skip the node, up to half this many for each try.
 constexpr uint32_t kMaxDirectCallsSkipped = 128;
+// A connection that owes more replies is closed. Passing one over takes 16 KiB of a fiber's stack.
+constexpr uint32_t kMaxLateDirectReplies = 3;
 
 // ---- The server. The first three bound what the holder of one certificate can tie up.
 

@@ -47,7 +47,7 @@ struct Manager {
         replicas(loop, state, store, peers),
         rebalancer(membership, store, grants, peers, replicas),
         scrub(loop, journal, state, store, grants, peers, replicas, options.scrub_interval),
-        query(loop, state, peers, scrub),
+        query(state, peers, scrub),
         reporter(journal, state, store, grants, membership, peers, replicas, rebalancer, scrub),
         copier(loop, store, peers, scrub,
                copy_bytes_per_second(grants.capacity(), options.min_copy_bytes_per_second)),

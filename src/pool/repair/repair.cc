@@ -122,7 +122,7 @@ Task<> Repair::settle(std::vector<SegmentKey> keys) {
       store_.drop(finding.key);
     } else if (!store_.is_at_rest(finding.key, finding.generation)) {
       continue;  // The answers are about a former generation. The refill has chosen a partner.
-    } else if (can_spare(found, finding)) {
+    } else if (can_spare(finding)) {
       spare_copies.push_back(finding.key);
     } else if (auto order = rebalancer_.contains(finding.key) ? hand_over(found, finding)
                                                               : keep_paired(found, finding)) {
@@ -153,20 +153,36 @@ Task<Done> Repair::trim(SegmentKey key) {
   if (!store_.is_at_rest(key, finding.generation)) co_return {};
   const auto counts = [](const Holder& it) { return !it.outgoing && !it.differs; };
   const size_t equal = std::ranges::count_if(finding.holders, counts);
-  if (can_spare(verified, finding) && equal < 2 && rebalancer_.must_go(key)) {
+  if (can_spare(finding) && equal < 2 && rebalancer_.must_go(key)) {
     // Without a verified query, hand_over() takes the differing copies for good ones.
     std::vector<CopyOrder> orders;
     if (auto order = order_copies(verified, finding, 2 - equal))
       orders.push_back(std::move(*order));
     if (orders.empty()) disputed_ = key;
     co_await copier_.run(std::move(orders));
-  } else if (can_spare(verified, finding)) {
-    rare_path<"repair: a third copy was trimmed">();
-    give_up_copy(finding);
+  } else if (can_spare(finding)) {
+    co_await give_up_once_confirmed(finding);
   } else if (!rebalancer_.contains(key)) {
     std::ignore = keep_paired(verified, finding);  // The next pass makes any copy that is due.
   }
   co_return {};
+}
+
+// Reading takes time, and this node may have been paused or suspended since, so the copy goes only
+// on answers that are fresh. A copy that must move allows more time at each try, for a slow link. A
+// third one cannot, since the others rely on kReplicaAnswerLifetime.
+Task<> Repair::give_up_once_confirmed(Finding finding) {
+  const bool is_moving = rebalancer_.contains(finding.key);
+  for (Duration patience = tuning::kReplicaAnswerLifetime;; patience *= 2) {
+    const BootTime asked_at = loop_.boot_time();
+    finding = co_await query_.confirm(std::move(finding));
+    if (!store_.is_at_rest(finding.key, finding.generation) || !can_spare(finding)) co_return;
+    if (is_moving != rebalancer_.contains(finding.key)) co_return;
+    if (loop_.boot_time() - asked_at <= patience) break;
+    if (!is_moving) co_return;
+  }
+  rare_path<"repair: a third copy was trimmed">();
+  give_up_copy(finding);
 }
 
 std::optional<CopyOrder> Repair::keep_paired(const QueryResult& result, const Finding& finding) {
@@ -212,19 +228,17 @@ std::optional<CopyOrder> Repair::hand_over(const QueryResult& result, const Find
 
 // Of two nodes that give a segment away together, at least one sees that of the other: each said so
 // before it asked.
-bool Repair::can_spare(const QueryResult& result, const Finding& finding) const {
-  return rebalancer_.contains(finding.key) ? staying_holders(finding) >= 2
-                                           : is_surplus(result, finding);
+bool Repair::can_spare(const Finding& finding) const {
+  return rebalancer_.contains(finding.key) ? staying_holders(finding) >= 2 : is_surplus(finding);
 }
 
 // A copy's rank never falls. Of all the copies that are ever deleted as surplus, the highest saw
 // two that outrank it, and those two are never deleted. So this is safe however many nodes do it at
 // once.
-bool Repair::is_surplus(const QueryResult& result, const Finding& finding) const {
+bool Repair::is_surplus(const Finding& finding) const {
   const auto own = rank(finding.generation, store_.find(finding.key)->original, membership_.self());
   const auto outranks = [&](const Holder& it) { return !it.outgoing && rank_of(it) > own; };
-  return std::ranges::count_if(finding.holders, outranks) >= 2 &&
-         loop_.now() <= result.asked_at + tuning::kReplicaAnswerLifetime;
+  return std::ranges::count_if(finding.holders, outranks) >= 2;
 }
 
 bool Repair::may_yet_answer(InventoryVersion partner, const std::set<PoolNodeId>& in_doubt) const {

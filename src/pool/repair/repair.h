@@ -3,9 +3,9 @@
 // the segment if it is dead, copies it if this is the only copy, or deletes this copy if it is a
 // third.
 //
-// Invariant: a copy is deleted only if a catalog proves it dead, or two other nodes have just read
-// all of theirs. repair.cc explains why concurrent deletions cannot leave fewer than two
-// copies.
+// Invariant: a copy is deleted only if a catalog proves it dead, or two other nodes have read
+// all of theirs, and have just said that they still hold them. repair.cc explains why concurrent
+// deletions cannot leave fewer than two copies.
 #pragma once
 
 #include "pool/membership/membership.h"
@@ -43,12 +43,13 @@ class Repair {
   Task<bool> pause_after_pass(size_t asked);
   Task<> settle(std::vector<SegmentKey> keys);
   Task<Done> trim(SegmentKey key);
+  Task<> give_up_once_confirmed(Finding finding);
   std::optional<CopyOrder> keep_paired(const QueryResult& result, const Finding& finding);
   InventoryVersion partner_to_watch(const QueryResult& result, const Finding& finding,
                                     const std::vector<Holder>& holders) const;
   std::optional<CopyOrder> hand_over(const QueryResult& result, const Finding& finding);
-  bool can_spare(const QueryResult& result, const Finding& finding) const;
-  bool is_surplus(const QueryResult& result, const Finding& finding) const;
+  bool can_spare(const Finding& finding) const;
+  bool is_surplus(const Finding& finding) const;
   bool is_out_of_date(InventoryVersion partner) const;
   bool may_yet_answer(InventoryVersion partner, const std::set<PoolNodeId>& in_doubt) const;
   void give_up_copy(const Finding& finding);

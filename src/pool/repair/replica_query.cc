@@ -78,7 +78,7 @@ void add_distant_reply(QueryResult& result, const Scrub& scrub, PoolNodeId node,
 Task<QueryResult> ReplicaQuery::ask(std::vector<SegmentKey> keys, bool verify) {
   Result<pb::PutSegment> own_copy = fail(Code::not_found);
   if (verify) own_copy = co_await scrub_.read_verified(keys.front());
-  QueryResult result{.asked_at = loop_.now(), .in_doubt = peers_.present()};
+  QueryResult result{.in_doubt = peers_.present()};
   pb::Request request;
   request.mutable_replica_query()->set_verify(verify);
   Bytes own_digest;
@@ -106,6 +106,28 @@ Task<QueryResult> ReplicaQuery::ask(std::vector<SegmentKey> keys, bool verify) {
     add_distant_reply(result, scrub_, node, co_await peers_.call(hearsay.from, request));
   }
   co_return result;
+}
+
+Task<Finding> ReplicaQuery::confirm(Finding verified) {
+  pb::Request request;
+  *request.mutable_replica_query()->add_keys() = encode(verified.key);
+  const std::vector<Holder> holders = std::exchange(verified.holders, {});
+  std::vector<PoolNodeId> asked;
+  asked.reserve(holders.size());
+  for (const Holder& holder : holders) asked.push_back(holder.version.node);
+  const std::vector<pb::Reply> replies = co_await peers_.call_all(asked, request);
+  for (size_t i = 0; i < holders.size(); ++i) {
+    QueryResult again{.findings = {{.key = verified.key, .generation = holders[i].generation}}};
+    add_reply(again, scrub_, asked[i], replies[i], {});
+    for (const Holder& now : again.findings.front().holders) {
+      if (now.version.run != holders[i].version.run) continue;
+      Holder& holder = verified.holders.emplace_back(holders[i]);
+      holder.original &= now.original;
+      holder.outgoing |= now.outgoing;
+      holder.whole &= now.whole;
+    }
+  }
+  co_return verified;
 }
 
 Task<pb::Reply> ReplicaReporter::answer(InventoryVersion caller, pb::ReplicaQuery query) {

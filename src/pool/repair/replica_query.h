@@ -38,7 +38,6 @@ struct Finding {
 };
 
 struct QueryResult {
-  Time asked_at;
   std::vector<Finding> findings;
   std::vector<PoolNodeId> staying;  // Answered, and may take copies.
   std::set<PoolNodeId> in_doubt;    // Did not answer, but are not yet absent, or are distant.
@@ -46,17 +45,19 @@ struct QueryResult {
 
 class ReplicaQuery {
  public:
-  ReplicaQuery(Loop& loop, const PoolState& state, Peers& peers, Scrub& scrub)
-      : loop_(loop), state_(state), peers_(peers), scrub_(scrub) {}
+  ReplicaQuery(const PoolState& state, Peers& peers, Scrub& scrub)
+      : state_(state), peers_(peers), scrub_(scrub) {}
 
   // Asks every reachable peer about the segments. With `verify`, which is for a single segment,
   // each first reads its copy. One of the same generation then counts as whole only if it has the
   // same bytes or came from the owner, since any peer can put others under that name. A later one
   // counts only if it is as its owner signed it. Distant peers are asked too, but read nothing.
   Task<QueryResult> ask(std::vector<SegmentKey> keys, bool verify = false);
+  // Asks the holders again, without any reading. Those that no longer hold the segment, have
+  // restarted or do not answer are taken out.
+  Task<Finding> confirm(Finding verified);
 
  private:
-  Loop& loop_;
   const PoolState& state_;
   Peers& peers_;
   Scrub& scrub_;

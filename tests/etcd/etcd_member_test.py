@@ -390,8 +390,8 @@ class FirstStart(EtcdTest):
 
     def test_also_if_the_first_member_dies_before_any_election(self):
         former = self.empty_all()
+        self.cluster.restart("etcd/0", "etcd/1")
         for member in "etcd/0", "etcd/1":
-            self.cluster.restart(member)
             wait_until(lambda: Path(f"/proc/{self.cluster.nodes[member]['pid']}/comm").read_text() == "etcd\n", self.cluster.logs)
             if member == "etcd/0":
                 wait_until(lambda: not self.cluster.config(member).with_name("etcd-member.first-start").exists(), self.cluster.logs)

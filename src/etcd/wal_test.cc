@@ -132,12 +132,12 @@ TEST_F(Wal, AFinalMarkerConfirmsNoOtherLogOfTheSameOwnerAndLength) {
   EXPECT_FALSE(WalFollower(member).is_confirmed_by(marker));
 }
 
-TEST_F(Wal, AMarkerOfTheFirstReleaseConfirmsItIfItIsFinalAndEndsWithIt) {
+TEST_F(Wal, AMarkerOfTheFirstReleaseConfirmsNoLog) {
   entry({1, 1});
   CommitCounter marker = WalFollower(member).counter().value();
   EXPECT_FALSE(WalFollower(member).is_confirmed_by(marker));
   marker.machine = MachineId{1};
-  EXPECT_TRUE(WalFollower(member).is_confirmed_by(marker));
+  EXPECT_FALSE(WalFollower(member).is_confirmed_by(marker));
   entry({1, 2});
   EXPECT_FALSE(WalFollower(member).is_confirmed_by(marker));
 }

@@ -24,11 +24,9 @@ std::optional<CommitCounter> WalFollower::final_marker() {
   return end;
 }
 
-// A marker that release 0.1.0 left has no checksum.
 bool WalFollower::is_confirmed_by(CommitCounter marker) {
   const std::optional<CommitCounter> end = final_marker();
-  return is_final(marker) && end == marker &&
-         (marker.disk_nonce == 0 || marker.disk_nonce == end->disk_nonce);
+  return is_final(marker) && end == marker && marker.disk_nonce == end->disk_nonce;
 }
 
 LogOwner WalFollower::owner() const {

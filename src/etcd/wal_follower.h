@@ -14,8 +14,11 @@ namespace tierswap {
 // While etcd runs, the rollback marker lags behind its log. A disk that has reached such a marker
 // may still lack writes that were acknowledged, so only a *final* one, from when etcd was stopped,
 // confirms a disk. A member's counter names no machine, so that field tells the two apart.
+// A marker that release 0.1.0 left has no checksum of the log, so it is not final either.
 inline constexpr MachineId kFinalMarker{1};
-inline bool is_final(CommitCounter marker) { return marker.machine == kFinalMarker; }
+inline bool is_final(CommitCounter marker) {
+  return marker.machine == kFinalMarker && marker.disk_nonce != 0;
+}
 
 class WalFollower {
  public:

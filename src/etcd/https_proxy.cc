@@ -4,6 +4,7 @@
 #include <boost/asio/detached.hpp>
 #include <boost/asio/experimental/awaitable_operators.hpp>
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/v6_only.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/redirect_error.hpp>
@@ -233,8 +234,13 @@ Result<std::unique_ptr<HttpsProxy>> HttpsProxy::open(LinuxLoop& loop, const std:
   if (!keys) return fail(keys);
   try {
     const tcp::endpoint endpoint(asio::ip::make_address(parsed->host), parsed->port);
-    return std::make_unique<BeastProxy>(std::make_shared<ProxyState>(
-        tcp::acceptor(loop.context(), endpoint), std::move(*keys), std::move(rules)));
+    tcp::acceptor acceptor(loop.context(), endpoint.protocol());
+    acceptor.set_option(tcp::acceptor::reuse_address(true));
+    if (endpoint.address().is_v6()) acceptor.set_option(asio::ip::v6_only(false));
+    acceptor.bind(endpoint);
+    acceptor.listen();
+    return std::make_unique<BeastProxy>(
+        std::make_shared<ProxyState>(std::move(acceptor), std::move(*keys), std::move(rules)));
   } catch (const boost::system::system_error& error) {
     return fail(Code::io, "cannot listen on " + address + ": " + error.code().message());
   }

@@ -84,9 +84,13 @@ Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& confi
     if (request.caller == "admin" && request.path == kRevocationsPath)
       return HttpAnswer{.status = kHttpOk, .body = keys.take_revocations(request.body)};
     if (request.path == kReleasePath) return HttpAnswer{.status = kHttpOk, .body = kRelease};
-    if (request.caller.starts_with("etcd/") && request.path == kLogSummaryPath) {
-      if (const Result<> prepared = self.prepare_for_cold_start(); !prepared)
+    if (request.caller.starts_with("etcd/") &&
+        (request.path == kLogSummaryPath || request.path == kRestorePath)) {
+      const EraCause cause =
+          request.path == kRestorePath ? EraCause::restore : EraCause::cold_start;
+      if (const Result<> prepared = self.prepare_for_era(cause); !prepared)
         return HttpAnswer{.status = kHttpUnavailable, .body = prepared.error().message};
+      if (cause == EraCause::restore) return HttpAnswer{.status = kHttpOk};
     }
     if (is_trusted(request.caller)) return serve_disk(disk, request.path);
     if (self.pending_era_->size() > 0)
@@ -114,8 +118,8 @@ void AuthProxy::begin_any_pending_era() {
 
 // The member that asks is about to give this one a quorum, from a disk that may be old. A node's
 // request that waits for that quorum would then be answered before the new era has begun.
-Result<> AuthProxy::prepare_for_cold_start() {
-  if (Result<> noted = note_pending_era(data_, EraCause::cold_start); !noted) return noted;
+Result<> AuthProxy::prepare_for_era(EraCause cause) {
+  if (Result<> noted = note_pending_era(data_, cause); !noted) return noted;
   begin_any_pending_era();
   proxy_->hang_up_on_untrusted();
   return {};

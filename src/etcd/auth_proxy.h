@@ -29,7 +29,7 @@ class AuthProxy {
 
  private:
   void begin_any_pending_era();
-  Result<> prepare_for_cold_start();
+  Result<> prepare_for_era(EraCause cause);
 
   std::filesystem::path data_;
   LinuxLoop loop_;

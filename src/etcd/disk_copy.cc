@@ -12,6 +12,7 @@
 
 #include "daemon/files.h"
 #include "etcd/command_line.h"
+#include "etcd/disk_files.h"
 #include "etcd/pending_era.h"
 #include "etcd/tuning.h"
 #include "io/linux/etcd_requests.h"
@@ -28,7 +29,6 @@ constexpr unsigned kHttpNotFound = 404;
 // What follows kDiskPath is one of these two, or "FILE@OFFSET" for a piece of a file.
 constexpr const char* kListing = "listing";
 constexpr const char* kSummary = kLogSummaryPath + std::string_view(kDiskPath).size();
-constexpr const char* kDatabase = "snap/db";
 constexpr const char* kPendingEra = "pending_era";  // In a listing.
 
 Result<std::string> read_piece(const fs::path& file, uint64_t offset) {
@@ -64,45 +64,48 @@ Result<std::string> answer_request(const fs::path& member, const std::string& re
   const std::set<std::string> files = log_files(member);
   if (request == kListing) {
     std::error_code ignored;
-    const auto written = fs::last_write_time(member / kDatabase, ignored).time_since_epoch();
+    const auto written = fs::last_write_time(member / kDatabaseFile, ignored).time_since_epoch();
     json listing{{"files", files}, {"database_written", written.count()}};
     if (const auto cause = pending_era(member.parent_path())) listing[kPendingEra] = *cause;
+    if (!is_absent(member / kSealFile)) {
+      const auto seal = DatabaseSeal::parse(read_whole(member / kSealFile).value_or(""));
+      listing[kSealFile] = seal ? seal->to_text() : "";
+    }
     return listing.dump();
   }
   const size_t at = request.find('@');
   const std::string name = request.substr(0, at);
-  if (at == std::string::npos || (name != kDatabase && !files.contains(name)))
+  if (at == std::string::npos || (name != kDatabaseFile && !files.contains(name)))
     return fail(Code::not_found, "there is no " + request);
   return read_piece(member / name, std::strtoull(&request[at + 1], nullptr, 10));
 }
 
-Task<Result<std::string>> get(EtcdPeer& source, std::string request) {
-  HttpAnswer answer =
-      co_await source.supervisor().get(kDiskPath + request, tuning::kEtcdMaxPeerTimeout);
+Task<Result<std::string>> get(EtcdPeer& source, std::string request,
+                              Duration timeout = tuning::kEtcdMaxPeerTimeout) {
+  HttpAnswer answer = co_await source.supervisor().get(kDiskPath + request, timeout);
   if (answer.status != kHttpOk) co_return fail(Code::unreachable, request + ": " + answer.body);
   co_return std::move(answer.body);
 }
 
-Task<Result<json>> get_json(EtcdPeer& source, std::string request) {
-  const Result<std::string> body = co_await get(source, request);
+Task<Result<json>> get_json(EtcdPeer& source, std::string request,
+                            Duration timeout = tuning::kEtcdMaxPeerTimeout) {
+  const Result<std::string> body = co_await get(source, request, timeout);
   if (!body) co_return fail(body);
   json reply = json::parse(*body, nullptr, /*allow_exceptions=*/false);
   if (!reply.is_object()) co_return fail(Code::invalid, request + " is not a JSON object");
   co_return Result<json>(std::in_place, std::move(reply));
 }
 
-// Writes out what etcd's gateway streams: lines of JSON, each with a piece of the database. The
-// last line has the SHA-256 of those pieces instead, so a piece is written when the next arrives.
+// Collects what etcd's gateway streams: lines of JSON, each with a piece of the database. The
+// last line has the SHA-256 of those pieces instead, so a piece is kept when the next arrives.
 class DatabaseReceiver {
  public:
-  explicit DatabaseReceiver(const fs::path& file) : file_(file, std::ios::binary) {
-    EVP_DigestInit(hash_.get(), EVP_sha256());
-  }
+  DatabaseReceiver() { EVP_DigestInit(hash_.get(), EVP_sha256()); }
 
   void receive(ByteView bytes) {
     text_ += bytes;
     for (size_t end = text_.find('\n'); end != std::string::npos; end = text_.find('\n')) {
-      file_ << piece_;
+      file_ += piece_;
       EVP_DigestUpdate(hash_.get(), piece_.data(), piece_.size());
       const json line = json::parse(text_.substr(0, end), nullptr, /*allow_exceptions=*/false);
       piece_ = etcd_bytes_at(line, "/result/blob").value_or("");
@@ -110,25 +113,32 @@ class DatabaseReceiver {
     }
   }
 
-  Result<> finish() {
-    if (!file_.flush()) return fail_errno("cannot write the database");
+  Result<Bytes> finish() {
     Bytes digest(SHA256_DIGEST_LENGTH, 0);
     EVP_DigestFinal(hash_.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr);
     if (digest != piece_) return fail(Code::unreachable, "the database did not arrive whole");
-    return {};
+    return std::move(file_);
   }
 
  private:
-  std::ofstream file_;
+  Bytes file_;
   std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> hash_{EVP_MD_CTX_new(), EVP_MD_CTX_free};
   std::string text_;
   Bytes piece_;
 };
 
-Result<> sync(const fs::path& path) {
-  const Fd fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!fd || ::fsync(fd.get()) != 0) return fail_errno("cannot sync " + path.string());
-  return {};
+// A database may be larger than one system call can write.
+Result<> write_draft(const fs::path& file, const Bytes& contents) {
+  if (std::ofstream(file, std::ios::binary) << contents << std::flush) return {};
+  return fail_errno("cannot write " + file.string());
+}
+
+DiskNotes notes_in(const json& listing) {
+  DiskNotes notes;
+  if (const json cause = listing.value(kPendingEra, json()); cause.is_number())
+    notes.pending_era = std::min(cause.get<EraCause>(), EraCause::restore);
+  notes.seal = DatabaseSeal::parse(listing.value(kSealFile, "")).value_or(DatabaseSeal());
+  return notes;
 }
 
 }  // namespace
@@ -144,6 +154,27 @@ Task<Result<LogSummary>> fetch_log_summary(EtcdPeer& source) {
   const Result<json> summary = co_await get_json(source, kSummary);
   if (!summary) co_return fail(summary);
   co_return summary->get<LogSummary>();
+}
+
+// Release 0.2.0 does not know this request.
+Task<Result<>> tell_of_restore(EtcdPeer& peer) {
+  const HttpAnswer answer =
+      co_await peer.supervisor().get(kRestorePath, tuning::kEtcdMaxPeerTimeout);
+  if (answer.status == kHttpOk || answer.status == kHttpNotFound) co_return {};
+  co_return fail(Code::unreachable, "it cannot be told of a restore: " + answer.body);
+}
+
+Task<Result<DiskNotes>> fetch_notes(EtcdPeer& source, Duration timeout) {
+  const Result<json> listing = co_await get_json(source, kListing, timeout);
+  if (!listing) co_return fail(listing);
+  co_return notes_in(*listing);
+}
+
+Task<Result<Bytes>> fetch_database(EtcdPeer& source) {
+  DatabaseReceiver receiver;
+  co_await source.etcd().stream("/v3/maintenance/snapshot", "{}", tuning::kEtcdMaxPeerTimeout,
+                                [&](ByteView bytes) { receiver.receive(bytes); });
+  co_return receiver.finish();
 }
 
 DiskCopy::DiskCopy(const fs::path& data) : own_(data / kMemberFolder), copy_(data / "copy") {
@@ -166,11 +197,16 @@ Task<Result<>> DiskCopy::fetch(EtcdPeer& source, Database database, LogEnd wante
   const Result<json> before = co_await get_json(source, kListing);
   if (!before) co_return fail(before);
   Result<> done = prepare();
-  if (const json cause = before->value(kPendingEra, json()); done && cause.is_number())
-    done = note_pending_era(own_.parent_path(), std::min(cause.get<EraCause>(), EraCause::restore));
+  if (const auto cause = notes_in(*before).pending_era; done && cause)
+    done = note_pending_era(own_.parent_path(), *cause);
+  if (done && before->contains(kSealFile))
+    done = write_file(copy_ / kSealFile, before->value(kSealFile, ""));
   if (done) done = co_await fetch_files(source, *before, "snap");
-  if (done && database == Database::from_etcd) done = co_await fetch_database(source);
-  if (done && database == Database::from_file) done = co_await fetch_file(source, kDatabase);
+  if (done && database == Database::from_etcd) {
+    const Result<Bytes> file = co_await fetch_database(source);
+    done = file ? write_draft(copy_ / kDatabaseFile, *file) : fail(file);
+  }
+  if (done && database == Database::from_file) done = co_await fetch_file(source, kDatabaseFile);
   if (!done) co_return done;
 
   const Result<json> after = co_await get_json(source, kListing);
@@ -180,7 +216,10 @@ Task<Result<>> DiskCopy::fetch(EtcdPeer& source, Database database, LogEnd wante
     co_return fail(Code::conflict, "its database changed meanwhile");
   }
   done = co_await fetch_files(source, *after, "wal");
-  co_return done ? check(wanted) : done;
+  if (done) done = check(wanted);
+  if (done && checked_.state != CheckedDisk::State::whole)
+    co_return fail(Code::corrupt, checked_.problem);
+  co_return done;
 }
 
 Task<Result<>> DiskCopy::fetch_files(EtcdPeer& source, json listing, std::string folder) {
@@ -203,17 +242,11 @@ Task<Result<>> DiskCopy::fetch_file(EtcdPeer& source, std::string name) {
   }
 }
 
-Task<Result<>> DiskCopy::fetch_database(EtcdPeer& source) {
-  DatabaseReceiver receiver(copy_ / kDatabase);
-  co_await source.etcd().stream("/v3/maintenance/snapshot", "{}", tuning::kEtcdMaxPeerTimeout,
-                                [&](ByteView bytes) { receiver.receive(bytes); });
-  co_return receiver.finish();
-}
-
 Result<> DiskCopy::link(const fs::path& member, LogEnd wanted) {
   if (Result<> prepared = prepare(); !prepared) return prepared;
   std::set<std::string> names = log_files(member);
-  names.insert(kDatabase);
+  names.insert(kDatabaseFile);
+  if (!is_absent(member / kSealFile)) names.insert(kSealFile);
   for (const std::string& name : names) {
     if (::link((member / name).c_str(), (copy_ / name).c_str()) != 0)
       return fail_errno("cannot link " + (member / name).string());
@@ -221,24 +254,29 @@ Result<> DiskCopy::link(const fs::path& member, LogEnd wanted) {
   return check(wanted);
 }
 
-Result<> DiskCopy::check(LogEnd wanted) const {
-  const Result<LogSummary> log = summarize_log(copy_);
-  if (!log) return fail(log);
-  if (log->end < wanted) return fail(Code::conflict, "its log is not yet as new as is needed");
+Result<> DiskCopy::check(LogEnd wanted) {
+  checked_ = check_disk(copy_);
+  if (!checked_.is_usable()) return fail(Code::corrupt, checked_.problem);
+  if (checked_.log.end < wanted)
+    return fail(Code::conflict, "its log is not yet as new as is needed");
   return {};
 }
 
 Result<> DiskCopy::install(uint64_t member_id, uint64_t min_term) {
-  if (Result<> adopted = adopt_log(copy_, member_id, min_term); !adopted) return adopted;
+  // --alone drops the entries that are not marked committed, even if the database has them.
+  if (Result<> adopted = adopt_log(copy_, member_id, min_term, checked_.seal.applied); !adopted)
+    return adopted;
+  checked_.seal.term = std::max(checked_.seal.term, min_term);
+  if (Result<> accepted = accept_disk(copy_, checked_); !accepted) return accepted;
   std::set<std::string> names = log_files(copy_);
-  names.insert({kDatabase, "snap", "wal", "."});
+  names.insert({kDatabaseFile, "snap", "wal", "."});
   for (const std::string& name : names) {
-    if (Result<> synced = sync(copy_ / name); !synced) return synced;
+    if (Result<> synced = sync_path(copy_ / name); !synced) return synced;
   }
   if (Result<> made = make_private_folder(own_); !made) return made;
   if (::renameat2(AT_FDCWD, copy_.c_str(), AT_FDCWD, own_.c_str(), RENAME_EXCHANGE) != 0)
     return fail_errno("cannot replace " + own_.string());
-  return sync(own_.parent_path());
+  return sync_path(own_.parent_path());
 }
 
 }  // namespace tierswap

@@ -6,18 +6,34 @@
 // the source need not stop. Only one thread may use a DiskCopy, and its calls block on the disk.
 #pragma once
 
+#include "etcd/disk_check.h"
 #include "etcd/peer.h"
+#include "registry/era.h"
 
 namespace tierswap {
 
 // The source's side, which its supervisor answers on the client port.
 inline constexpr const char* kDiskPath = "/disk/";
 inline constexpr const char* kLogSummaryPath = "/disk/summary";
+inline constexpr const char* kRestorePath = "/disk/restore";
 HttpAnswer serve_disk(const std::filesystem::path& member, const std::string& path);
 
 // Asks a running member's supervisor about its log. Fails while that member is the leader.
 // That member then has an era pending, so ask only if there is no quorum; see pending_era.h.
 Task<Result<LogSummary>> fetch_log_summary(EtcdPeer& source);
+
+// Has a running member turn nodes away until it has begun an era after a restore.
+Task<Result<>> tell_of_restore(EtcdPeer& peer);
+
+// What a running member's supervisor can say without reading the log or asking etcd.
+struct DiskNotes {
+  std::optional<EraCause> pending_era;
+  DatabaseSeal seal;
+};
+Task<Result<DiskNotes>> fetch_notes(EtcdPeer& source, Duration timeout);
+
+// A consistent copy of the database's file, from a running etcd.
+Task<Result<Bytes>> fetch_database(EtcdPeer& source);
 
 class DiskCopy {
  public:
@@ -29,11 +45,13 @@ class DiskCopy {
   // Without one etcd may not answer clients, but then the file is at rest.
   enum class Database : uint8_t { from_etcd, from_file };
 
-  // Fails unless the log that has arrived is whole, and reaches `wanted`.
+  // Fails unless the disk that has arrived is whole, and its log reaches `wanted`.
   Task<Result<>> fetch(EtcdPeer& source, Database database, LogEnd wanted);
-  // The same for this member's own disk, whose files it only links.
+  // The same for this member's own disk, which need only be usable. It links the files.
   Result<> link_own(LogEnd wanted) { return link(own_, wanted); }
   Result<> link(const std::filesystem::path& member, LogEnd wanted);
+
+  const DatabaseSeal& seal() const { return checked_.seal; }  // Once one of those has succeeded.
 
   // Makes the copy this member's disk, durably. The arguments are those of adopt_log().
   Result<> install(uint64_t member_id, uint64_t min_term);
@@ -41,13 +59,13 @@ class DiskCopy {
  private:
   void discard();
   Result<> prepare();
-  Result<> check(LogEnd wanted) const;
+  Result<> check(LogEnd wanted);
   Task<Result<>> fetch_files(EtcdPeer& source, nlohmann::json listing, std::string folder);
   Task<Result<>> fetch_file(EtcdPeer& source, std::string name);
-  Task<Result<>> fetch_database(EtcdPeer& source);
 
   std::filesystem::path own_;
   std::filesystem::path copy_;
+  CheckedDisk checked_;
 };
 
 }  // namespace tierswap

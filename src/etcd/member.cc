@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include <fstream>
-
 #include "daemon/files.h"
 #include "daemon/process.h"
 #include "etcd/catch_up.h"
 #include "etcd/command_line.h"
+#include "etcd/disk_copy.h"
+#include "etcd/disk_files.h"
+#include "etcd/disk_owner.h"
+#include "etcd/founding.h"
 #include "etcd/new_history.h"
 #include "etcd/pending_era.h"
 #include "etcd/supervisor.h"
@@ -19,6 +21,7 @@ namespace tierswap {
 namespace {
 
 namespace fs = std::filesystem;
+using State = CheckedDisk::State;
 
 // After an operator's --alone the other members have new ids, and their earlier disks are void.
 // So is one that was copied under an id from an etcd that was still replaying its log, and
@@ -33,44 +36,189 @@ void remove_sockets() {
   for (const char* socket : {kEtcdSocket, kEtcdPeerSocket, kEtcdMetricsSocket}) ::unlink(socket);
 }
 
-Result<bool> has_cluster_begun(const EtcdMemberConfig& config) {
-  LinuxLoop loop;
-  Result<std::vector<EtcdPeer>> peers = EtcdPeer::connect(loop, config);
-  if (!peers) return fail(peers);
-  loop.run(EtcdPeer::ask_all(*peers, tuning::kEtcdFirstPeerTimeout));
-  return std::ranges::any_of(*peers, [](const EtcdPeer& peer) {
-    const auto* running = std::get_if<RunningMember>(&peer.state());
-    return running && running->has_had_quorum;
-  });
+// After the loss of all other disks, the members have begun anew under the same ids.
+Task<bool> is_of_former_history(std::span<EtcdPeer> peers, LogSummary log) {
+  for (EtcdPeer& peer : peers) {
+    if (!has_history(log) || !std::holds_alternative<RunningMember>(peer.state())) continue;
+    const Result<DiskNotes> notes = co_await fetch_notes(peer, tuning::kEtcdFirstPeerTimeout);
+    if (notes && notes->seal.term > log.current_term + tuning::kEtcdTermsOfANewHistory)
+      co_return true;
+  }
+  co_return false;
 }
 
-EraCause cause_of_empty_disk(const EtcdMemberConfig& config) {
-  std::ifstream file(config.first_start);
-  std::string text;
-  std::getline(file, text);
-  return text == kNewClusterText ? EraCause::new_cluster : EraCause::emptied;
+Task<Result<>> tell_running_of_restore(std::span<EtcdPeer> peers) {
+  co_await EtcdPeer::ask_all(peers, tuning::kEtcdMaxPeerTimeout);
+  for (EtcdPeer& peer : peers) {
+    if (!std::holds_alternative<RunningMember>(peer.state())) continue;
+    if (const Result<> told = co_await tell_of_restore(peer); !told)
+      co_return fail(told.error().code,
+                     fmt::format("etcd/{} runs, but {}", peer.id(), told.error().message));
+  }
+  co_return {};
 }
 
-Result<> write_first_history(const EtcdMemberConfig& config) {
-  const Result<> begun = begin_first_history(config);
-  remove_sockets();
-  return begun;
-}
+// Brings the data folder into a state from which etcd may start.
+class DiskPreparation {
+ public:
+  DiskPreparation(const EtcdMemberConfig& config, RollbackMarker& marker, LinuxLoop& loop,
+                  std::span<EtcdPeer> peers)
+      : config_(config), rollback_marker_(marker), loop_(loop), peers_(peers) {}
 
-// This is the cluster's very first start, or follows the loss of every disk.
-Result<> prepare_first_start(const EtcdMemberConfig& config, bool has_disk) {
-  // With an era pending, the disk is from an attempt that was cut short.
-  const EraCause cause =
-      has_disk && !pending_era(config.data) ? EraCause::restore : cause_of_empty_disk(config);
-  if (Result<> noted = note_pending_era(config.data, cause); !noted) return noted;
-  // A majority then has the new term already. And only an etcd without a log asks the others
-  // whether it has run before, in which case it refuses to start.
-  const Result<bool> has_begun = has_cluster_begun(config);
-  if (!has_begun) return fail(has_begun);
-  return *has_begun ? Result<>() : write_first_history(config);
-}
+  Result<> run(EtcdOverride order) {
+    if (disk_.is_usable()) {
+      if (!counter_) return fail(Code::io, "cannot read the log in " + member_.string());
+      if (Result<> own = check_owner(config_, disk_, follower_.owner()); !own) return own;
+    }
+    // A sole member has no other to copy from, and none that its old disk could mislead.
+    const Result<> prepared =
+        order != EtcdOverride::none || peers_.empty() ? start_unaided(order) : start_with_peers();
+    if (!prepared) return prepared;
+    // With a history on its disk, the member ignores that file.
+    if (const Result<> removed = remove_durably(config_.first_start); !removed)
+      spdlog::warn("{}; remove it by hand", removed.error().message);
+    return {};
+  }
 
-// Returns when etcd may start from what is in the data folder.
+ private:
+  bool is_current() {
+    return disk_.state == State::whole && marker_ && follower_.is_confirmed_by(*marker_);
+  }
+
+  // A reboot erases the marker, and a killed supervisor leaves one that lags. So a disk that is not
+  // behind it may still be old.
+  bool is_behind_marker() const {
+    return marker_ &&
+           !(counter_ && counter_->incarnation == marker_->incarnation && *counter_ >= *marker_);
+  }
+
+  Result<> start_unaided(EtcdOverride order) {
+    if (disk_.state == State::empty) {
+      if (order != EtcdOverride::none)
+        return fail(Code::invalid, "this member has no disk to trust; start it as usual");
+      Result<> done = note_pending_era(config_.data,
+                                       marker_ ? EraCause::emptied : cause_of_empty_disk(config_));
+      if (done) done = write_first_log();
+      return done ? found() : done;
+    }
+    if (!disk_.is_usable()) {
+      return fail(
+          Code::corrupt,
+          fmt::format(
+              "cannot start from {}, which is left as it is: {}; see ETCD_DOWN in the runbook",
+              member_.string(), disk_.problem));
+    }
+    if (!has_history(disk_.log)) {
+      if (Result<> used = use_up_first_start(); !used) return used;
+    }
+    if (disk_.state != State::whole)
+      spdlog::warn("this member's disk may lack writes: {}", disk_.problem);
+    if (order == EtcdOverride::alone) {
+      const Result<> noted = note_pending_era(config_.data, EraCause::restore);
+      return noted ? begin_new_history(config_) : noted;
+    }
+    if (is_current()) return accept_disk(member_, disk_);
+    // The member that --trust-disk leaves out may have writes that no other has.
+    const bool may_be_old = !peers_.empty() || disk_.state != State::whole || is_behind_marker() ||
+                            (marker_ && is_final(*marker_));
+    Result<> noted =
+        note_pending_era(config_.data, may_be_old ? EraCause::restore : EraCause::cold_start);
+    if (noted) noted = loop_.run(tell_running_of_restore(peers_));
+    return noted ? accept_disk(member_, disk_) : noted;
+  }
+
+  Result<> start_with_peers() {
+    const bool is_denied = is_current() && loop_.run(has_lost_its_id(peers_, follower_.owner()));
+    if (is_current()) {
+      if (Result<> accepted = accept_disk(member_, disk_); !accepted) return accepted;
+      if (!is_denied && !loop_.run(is_of_former_history(peers_, disk_.log))) return {};
+    }
+
+    // The marker would not outlast a reboot.
+    if (disk_.is_usable() && is_behind_marker()) {
+      if (Result<> marked = mark_as_old(member_); !marked) return marked;
+    }
+    const WaitingMember self = describe_self();
+    if (!self.is_founding) {
+      spdlog::warn("{}; it catches up before it votes", doubt(is_denied));
+    } else if (Result<> written = write_first_log(); !written) {
+      return written;
+    }
+    const LogOwner own = disk_.is_usable() ? follower_.owner() : LogOwner{};
+    const Result<CatchUpEnd> end =
+        loop_.run(catch_up(loop_, config_, peers_, {self, own, is_denied, rollback_marker_}));
+    if (!end) return fail(end);
+    if (*end == CatchUpEnd::may_found) return found();
+    confirm_new_disk();
+    return {};
+  }
+
+  WaitingMember describe_self() const {
+    const bool has_no_history =
+        disk_.state == State::empty || (disk_.is_usable() && !has_history(disk_.reached));
+    std::error_code ignored;
+    const bool is_founding = has_no_history && !marker_ && fs::exists(config_.first_start, ignored);
+    return {.log = disk_.is_usable() ? disk_.log
+                                     : LogSummary{.current_term = disk_.reached.current_term},
+            .lost_data = disk_.state != State::whole || is_behind_marker() || is_founding,
+            .reached = disk_.reached,
+            .has_restore_pending = is_restore(pending_era(config_.data)),
+            .is_founding = is_founding};
+  }
+
+  std::string doubt(bool is_denied) {
+    if (disk_.state == State::damaged || disk_.state == State::unreadable)
+      return "this member's disk cannot be used: " + disk_.problem;
+    if (disk_.state == State::incomplete)
+      return "this member's disk is old or empty: " + disk_.problem;
+    if (disk_.state == State::empty || is_behind_marker())
+      return "this member's disk is old or empty";
+    if (is_denied) return "another member does not list this one";
+    if (is_current()) return "the others may have begun anew without this member";
+    return "this member has rebooted or lost its supervisor, and cannot confirm that its disk is "
+           "current";
+  }
+
+  Result<> write_first_log() {
+    const Result<> written = first_log_.write();
+    remove_sockets();
+    return written;
+  }
+
+  // After a crash between any two of these steps, the member founds again or catches up.
+  Result<> found() {
+    Result<> done = first_log_.install();
+    if (done) done = use_up_first_start();
+    if (done) confirm_new_disk();
+    return done;
+  }
+
+  Result<> use_up_first_start() const {
+    const Result<> removed = remove_durably(config_.first_start);
+    if (removed) return {};
+    return fail(removed.error().code, removed.error().message +
+                                          "; it may allow only one first start, so make its folder "
+                                          "writable, or move it and set `first_start`");
+  }
+
+  void confirm_new_disk() {
+    if (const std::optional<CommitCounter> end = WalFollower(member_).final_marker())
+      rollback_marker_.write(*end);
+  }
+
+  const EtcdMemberConfig& config_;
+  RollbackMarker& rollback_marker_;
+  LinuxLoop& loop_;
+  std::span<EtcdPeer> peers_;
+  FirstLog first_log_{config_};
+  const fs::path member_ = config_.data / kMemberFolder;
+  // The rest is as this start has found it.
+  const CheckedDisk disk_ = check_disk(member_);
+  WalFollower follower_{member_};
+  const std::optional<CommitCounter> counter_ = follower_.counter();
+  const std::optional<CommitCounter> marker_ = rollback_marker_.read();
+};
+
 Result<> prepare_disk(const EtcdMemberConfig& config, EtcdOverride order) {
   const Result<LockedMarker> locked = lock_marker(config);
   if (!locked) return fail(locked);
@@ -80,53 +228,10 @@ Result<> prepare_disk(const EtcdMemberConfig& config, EtcdOverride order) {
                                    " is an older release's, and is left as it is; run "
                                    "the version that wrote it, or make the cluster anew");
   }
-  WalFollower follower(member);
-  const std::optional<CommitCounter> disk = follower.counter();
-  const std::optional<CommitCounter> marker = locked->rollback_marker->read();
-  const bool has_reached_marker =
-      disk && marker && disk->incarnation == marker->incarnation && *disk >= *marker;
-  const bool is_current = marker && follower.is_confirmed_by(*marker);
-
-  if (order != EtcdOverride::none && !disk)
-    return fail(Code::invalid, "this member has no disk to trust; start it as usual");
-  if (order == EtcdOverride::alone) {
-    const Result<> noted = note_pending_era(config.data, EraCause::restore);
-    return noted ? begin_new_history(config) : noted;
-  }
-  // A sole member has no other to copy from, and none that its old disk could mislead.
-  if (order == EtcdOverride::trust_disk || config.peers.size() == 1) {
-    if (is_current) return {};
-    if (!disk) {
-      const Result<> noted = note_pending_era(config.data, cause_of_empty_disk(config));
-      return noted ? write_first_history(config) : noted;
-    }
-    const bool is_old = marker && (is_final(*marker) || !has_reached_marker);
-    return note_pending_era(config.data, is_old ? EraCause::restore : EraCause::cold_start);
-  }
-  if (std::error_code ignored; !marker && fs::exists(config.first_start, ignored))
-    return prepare_first_start(config, disk.has_value());
-
   LinuxLoop loop;
   Result<std::vector<EtcdPeer>> peers = EtcdPeer::connect(loop, config);
   if (!peers) return fail(peers);
-  if (is_current && !loop.run(has_lost_its_id(*peers, follower.owner()))) return {};
-
-  // A reboot erases the marker, and a killed supervisor leaves one that lags. The disk may then be
-  // current or old.
-  const Result<LogSummary> log = summarize_log(member);
-  const WaitingMember self{.log = log.value_or(LogSummary{}),
-                           .lost_data = !log || (marker && !has_reached_marker)};
-  spdlog::warn("{}; it catches up before it votes",
-               self.lost_data ? "this member's disk is old or empty"
-               : is_current   ? "another member does not list this one"
-                              : "this member has rebooted or lost its supervisor, and cannot "
-                                "confirm that its disk is current");
-  const Result<> caught_up = loop.run(
-      catch_up(loop, config, *peers, self, log ? follower.owner() : LogOwner{}, is_current && log));
-  if (!caught_up) return caught_up;
-  if (const std::optional<CommitCounter> end = WalFollower(member).final_marker())
-    locked->rollback_marker->write(*end);
-  return {};
+  return DiskPreparation(config, *locked->rollback_marker, loop, *peers).run(order);
 }
 
 }  // namespace

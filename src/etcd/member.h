@@ -1,10 +1,11 @@
 // The entry point of `tierswap etcd-member`, which runs an unmodified etcd under supervision. This
 // folder is optional: a cluster can use an external etcd instead (docs/deployment.md), and only the
-// command line depends on it. It adds three guarantees to etcd's own:
+// command line depends on it. It adds four guarantees to etcd's own:
 //
 // - A member never votes from an old or empty disk, which Raft takes for granted. supervisor.h
 //   records how far the log has come, and member.cc compares the disk with that at the next start.
 //   A member whose disk is not confirmed in that way first catches up; see catch_up.h.
+// - A damaged disk is neither believed nor copied; see disk_check.h and scrub.h.
 // - If etcd may have lost writes all the same, the nodes are told; see pending_era.h.
 // - A host or a pool node can change only its own records, and none once it is retired; see
 //   auth_proxy.h.

@@ -6,7 +6,6 @@
 #include <csignal>
 #include <thread>
 
-#include "base/deferred.h"
 #include "daemon/process.h"
 #include "etcd/command_line.h"
 #include "etcd/disk_copy.h"
@@ -18,14 +17,12 @@ namespace {
 
 // Makes that folder's log the member's, with the new term.
 Result<> begin_with(const EtcdMemberConfig& config, const std::filesystem::path& member) {
-  const Result<LogSummary> log = summarize_log(member);
-  if (!log) return fail(log);
   WalFollower follower(member);
   if (!follower.counter()) return fail(Code::corrupt, "this member's log has no owner");
   const auto now = std::chrono::system_clock::now().time_since_epoch();
   const uint64_t term = std::chrono::floor<std::chrono::milliseconds>(now).count();
   DiskCopy copy(config.data);
-  if (Result<> linked = copy.link(member, log->end); !linked) return linked;
+  if (Result<> linked = copy.link(member, LogEnd{}); !linked) return linked;
   return copy.install(follower.owner().member, term);
 }
 
@@ -59,20 +56,19 @@ Result<> begin_new_history(const EtcdMemberConfig& config) {
   return begin_with(config, config.data / kMemberFolder);
 }
 
-// etcd never completes a first log that a crash has left without entries, so it writes it aside.
-Result<> begin_first_history(const EtcdMemberConfig& config) {
-  EtcdMemberConfig aside = config;
-  aside.data /= "first";
-  aside.metrics.clear();
-  const auto discard = [&] {
-    std::error_code ignored;
-    std::filesystem::remove_all(aside.data, ignored);
-  };
+FirstLog::FirstLog(const EtcdMemberConfig& config) : config_(config), aside_(config) {
+  aside_.data /= "first";
+  aside_.metrics.clear();
   discard();
-  const Deferred ended(discard);
-  if (!log_files(config.data / kMemberFolder).empty()) return begin_new_history(config);
-  if (Result<> written = write_first_log(aside); !written) return written;
-  return begin_with(config, aside.data / kMemberFolder);
+}
+
+Result<> FirstLog::write() { return write_first_log(aside_); }
+
+Result<> FirstLog::install() { return begin_with(config_, aside_.data / kMemberFolder); }
+
+void FirstLog::discard() const {
+  std::error_code ignored;
+  std::filesystem::remove_all(aside_.data, ignored);
 }
 
 }  // namespace tierswap

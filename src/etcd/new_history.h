@@ -10,8 +10,22 @@ namespace tierswap {
 // Raises the term on this member's disk, durably. etcd must not be running.
 Result<> begin_new_history(const EtcdMemberConfig& config);
 
-// The same for a disk that may be empty, which etcd would begin at term 1. It leaves etcd's
-// sockets.
-Result<> begin_first_history(const EtcdMemberConfig& config);
+// The first log of a member without data, which etcd would begin at term 1. etcd never completes a
+// first log that a crash has left without entries, so it writes it aside.
+class FirstLog {
+ public:
+  // Both delete what is left of one that was not installed.
+  explicit FirstLog(const EtcdMemberConfig& config);
+  ~FirstLog() { discard(); }
+
+  Result<> write();    // It leaves etcd's sockets.
+  Result<> install();  // Makes it the member's disk, durably and with the new term.
+
+ private:
+  void discard() const;
+
+  const EtcdMemberConfig& config_;
+  EtcdMemberConfig aside_;
+};
 
 }  // namespace tierswap

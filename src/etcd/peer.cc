@@ -26,18 +26,27 @@ uint64_t number_at(const json& message, const std::string& path) {
 }  // namespace
 
 void to_json(json& message, const LogSummary& log) {
-  message = {{"term", log.end.term}, {"index", log.end.index}, {"current_term", log.current_term}};
+  message = {{"term", log.end.term},
+             {"index", log.end.index},
+             {"current_term", log.current_term},
+             {"committed_term", log.committed.term},
+             {"committed_index", log.committed.index}};
 }
 
 void from_json(const json& message, LogSummary& log) {
   log.end = {message.value("term", uint64_t{0}), message.value("index", uint64_t{0})};
   log.current_term = message.value("current_term", uint64_t{0});
+  log.committed = {message.value("committed_term", uint64_t{0}),
+                   message.value("committed_index", uint64_t{0})};
 }
 
 Result<std::unique_ptr<HttpsProxy>> announce(LinuxLoop& loop, const EtcdMemberConfig& config,
                                              const WaitingMember& self) {
   json state = self.log;
   state["lost_data"] = self.lost_data;
+  state["reached"] = self.reached;
+  state["has_restore_pending"] = self.has_restore_pending;
+  state["is_founding"] = self.is_founding;
   const auto answer = [body = state.dump()](const ProxyRules::Request& request) {
     return HttpAnswer{.status = kHttpUnavailable, .body = request.path == kQueryPath ? body : ""};
   };
@@ -45,17 +54,23 @@ Result<std::unique_ptr<HttpsProxy>> announce(LinuxLoop& loop, const EtcdMemberCo
                           {.authorize = answer});
 }
 
+Result<EtcdPeer> EtcdPeer::connect(LinuxLoop& loop, const EtcdMemberConfig& config, uint32_t id) {
+  EtcdPeer peer(loop, config, id);
+  for (std::unique_ptr<HttpsClient>* client : {&peer.etcd_, &peer.supervisor_}) {
+    auto made = peer.client_for(config.etcd[id]);
+    if (!made) return fail(made);
+    *client = std::move(*made);
+  }
+  return peer;
+}
+
 Result<std::vector<EtcdPeer>> EtcdPeer::connect(LinuxLoop& loop, const EtcdMemberConfig& config) {
   std::vector<EtcdPeer> peers;
   for (uint32_t id = 0; id < config.peers.size(); ++id) {
     if (id == config.id) continue;
-    EtcdPeer peer(loop, config, id);
-    for (std::unique_ptr<HttpsClient>* client : {&peer.etcd_, &peer.supervisor_}) {
-      auto made = peer.client_for(config.etcd[id]);
-      if (!made) return fail(made);
-      *client = std::move(*made);
-    }
-    peers.push_back(std::move(peer));
+    Result<EtcdPeer> peer = connect(loop, config, id);
+    if (!peer) return fail(peer);
+    peers.push_back(std::move(*peer));
   }
   return peers;
 }
@@ -110,15 +125,20 @@ Task<bool> EtcdPeer::says_removed(LogOwner asker, Duration timeout) const {
 // The list of an etcd that has only just begun to replay its log is empty.
 MemberState EtcdPeer::state_in(const HttpAnswer& answer) const {
   const json reply = json::parse(answer.body, nullptr, /*allow_exceptions=*/false);
-  if (reply.contains("lost_data"))
-    return WaitingMember{.log = reply, .lost_data = reply.value("lost_data", true)};
+  if (reply.contains("lost_data")) {
+    return WaitingMember{.log = reply,
+                         .lost_data = reply.value("lost_data", true),
+                         .reached = reply.value("reached", reply),
+                         .has_restore_pending = reply.value("has_restore_pending", false),
+                         .is_founding = reply.value("is_founding", false)};
+  }
   if (!reply.is_array()) return AbsentMember{};
   RunningMember running;
   bool is_listed = false;
   for (const json& member : reply) {
     const std::string url = member.value("/peerURLs/0"_json_pointer, "");
     const bool votes = !member.value("isLearner", false);
-    running.voters += votes;
+    if (votes) running.voters.insert(url);
     running.has_had_quorum |= member.contains("clientURLs");
     if (url == peer_url(config_.id)) running.askers_id = member.value("id", uint64_t{0});
     if (url == peer_url(id_)) running.is_voter = votes;

@@ -15,19 +15,29 @@
 
 namespace tierswap {
 
-struct AbsentMember {};
+struct AbsentMember {
+  bool operator==(const AbsentMember&) const = default;
+};
 
 struct RunningMember {
-  size_t voters = 0;       // In its member list.
+  std::set<std::string> voters;  // The peer URLs in its member list.
   bool is_voter = false;   // Only an operator's own change to the membership makes it a learner.
   uint64_t askers_id = 0;  // The id under which it lists the member that asked, or zero.
   // Some member has published its client address, which it does through the log.
   bool has_had_quorum = false;
+
+  bool operator==(const RunningMember&) const = default;
 };
 
 struct WaitingMember {
-  LogSummary log;
+  LogSummary log;          // It has no entries unless its disk can be used.
   bool lost_data = false;  // It knows that its disk is old, empty or damaged.
+  // Releases up to 0.2.0 say nothing of the rest.
+  LogSummary reached{};  // See CheckedDisk.
+  bool has_restore_pending = false;
+  bool is_founding = false;  // See founding.h.
+
+  bool operator==(const WaitingMember&) const = default;
 };
 
 using MemberState = std::variant<AbsentMember, RunningMember, WaitingMember>;
@@ -38,6 +48,7 @@ Result<std::unique_ptr<HttpsProxy>> announce(LinuxLoop& loop, const EtcdMemberCo
 
 class EtcdPeer {
  public:
+  static Result<EtcdPeer> connect(LinuxLoop& loop, const EtcdMemberConfig& config, uint32_t id);
   // All members but this one.
   static Result<std::vector<EtcdPeer>> connect(LinuxLoop& loop, const EtcdMemberConfig& config);
   // Asks them all at once, and sets each one's state().

@@ -1,14 +1,13 @@
 #include "etcd/pending_era.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <fstream>
 
 #include "daemon/files.h"
+#include "etcd/disk_files.h"
 #include "etcd/tuning.h"
 #include "registry/registry.h"
 
@@ -30,7 +29,7 @@ Result<> note_pending_era(const std::filesystem::path& data, EraCause cause) {
 
 // A note that cannot be read may have said anything.
 std::optional<EraCause> pending_era(const std::filesystem::path& data) {
-  if (std::error_code error; !std::filesystem::exists(data / kNote, error) && !error) return {};
+  if (is_absent(data / kNote)) return {};
   std::ifstream note(data / kNote);
   std::string name;
   std::getline(note, name);
@@ -46,9 +45,7 @@ Task<> begin_pending_era(Loop& loop, KeyValue& etcd, std::filesystem::path data)
   Retry retry(loop, tuning::kEtcdNewEraRetry);
   while (!co_await registry.begin_era(*cause, loop.random())) co_await retry.wait();
   spdlog::info("a new era has begun, after a {}", name_of(*cause));
-  std::error_code ignored;
-  std::filesystem::remove(data / kNote, ignored);
-  ::fsync(Fd(::open(data.c_str(), O_RDONLY | O_CLOEXEC)).get());
+  std::ignore = remove_durably(data / kNote);
 }
 
 }  // namespace tierswap

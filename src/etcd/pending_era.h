@@ -20,6 +20,8 @@ namespace tierswap {
 Result<> note_pending_era(const std::filesystem::path& data, EraCause cause);
 std::optional<EraCause> pending_era(const std::filesystem::path& data);
 
+inline bool is_restore(std::optional<EraCause> cause) { return cause >= EraCause::emptied; }
+
 // Returns once no era is pending. `etcd` must lead to this very member, since the others may still
 // be those of a former cluster.
 Task<> begin_pending_era(Loop& loop, KeyValue& etcd, std::filesystem::path data);

@@ -12,6 +12,7 @@
 #include "daemon/log.h"
 #include "etcd/auth_proxy.h"
 #include "etcd/peer_proxy.h"
+#include "etcd/scrub.h"
 #include "etcd/tuning.h"
 #include "etcd/wal_follower.h"
 #include "io/linux/watch.h"
@@ -40,13 +41,16 @@ Result<> supervise(const EtcdMemberConfig& config, const Fd& pipe, Fd starting,
   if (!locked) return fail(locked);
   auto proxy = AuthProxy::open(config);
   if (!proxy) return fail(proxy);
+  std::thread([&config] {
+    spdlog::error("stopping etcd: {}", scrub_etcd_disk(config).message);
+    ::_exit(0);
+  }).detach();
   WalFollower log(config.data / kMemberFolder);
   std::optional<CommitCounter> recorded;
   const auto update_marker = [&] {
     const std::optional<CommitCounter> counter = log.counter();
     if (!counter || counter == recorded) return;
     locked->rollback_marker->write(*counter);
-    if (std::error_code ignored; !recorded) std::filesystem::remove(config.first_start, ignored);
     recorded = counter;
   };
 

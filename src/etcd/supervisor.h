@@ -1,5 +1,6 @@
 // The supervisor: a small child process that lives as long as etcd does. It records the position of
-// etcd's log in the rollback marker, and runs the proxies on the client port and on the peer port.
+// etcd's log in the rollback marker, checks its disk, and runs the proxies on the client port and
+// on the peer port.
 #pragma once
 
 #include "etcd/member_config.h"

@@ -27,6 +27,18 @@ constexpr RetryPolicy kEtcdNewEraRetry{.delay = 50ms};
 constexpr Duration kEtcdFirstPeerTimeout = 1s;
 constexpr Duration kEtcdMaxPeerTimeout = 16s;
 
+// A running member checks its disk this often, or rests for so many times as long as a check took.
+// The upper bound is well below the five minutes for which etcd keeps the sealed revision.
+constexpr Duration kEtcdMinScrubInterval = 10s;
+constexpr Duration kEtcdMaxScrubInterval = 60s;
+constexpr int kEtcdScrubRestFactor = 20;
+// The pause before the first check, and after one that has come to no verdict.
+constexpr Duration kEtcdScrubRetryDelay = 1s;
+
+// A member that finds another this many terms ahead catches up, although its disk is confirmed.
+// Elections are rare, but a history that began a second later is that far ahead; see new_history.h.
+constexpr uint64_t kEtcdTermsOfANewHistory = 1000;
+
 // How long `keys revoke` tries to remove a member. etcd refuses that during an election, and until
 // the remaining members have been connected for five seconds.
 constexpr RetryPolicy kEtcdRemovalRetry{.delay = 200ms, .timeout = 30s};

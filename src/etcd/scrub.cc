@@ -1,0 +1,107 @@
+#include "etcd/scrub.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "etcd/disk_check.h"
+#include "etcd/disk_copy.h"
+#include "etcd/second_opinion.h"
+#include "etcd/tuning.h"
+
+namespace tierswap {
+namespace {
+
+using State = CheckedDisk::State;
+
+class DiskScrub {
+ public:
+  DiskScrub(const EtcdMemberConfig& config, EtcdPeer& self, std::span<EtcdPeer> peers)
+      : member_(config.data / kMemberFolder),
+        majority_(config.peers.size() / 2 + 1),
+        self_(self),
+        peers_(peers),
+        seal_file_(::open((member_ / kSealFile).c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC)) {}
+
+  Task<Error> run(Loop& loop) {
+    for (Duration pause = tuning::kEtcdScrubRetryDelay;;) {
+      co_await loop.sleep(pause);
+      const Time began = loop.now();
+      const Result<bool> is_settled = co_await check();
+      if (!is_settled) co_return is_settled.error();
+      pause = *is_settled ? std::clamp(tuning::kEtcdScrubRestFactor * (loop.now() - began),
+                                       tuning::kEtcdMinScrubInterval, tuning::kEtcdMaxScrubInterval)
+                          : tuning::kEtcdScrubRetryDelay;
+    }
+  }
+
+ private:
+  // Returns whether it has come to a verdict.
+  Task<Result<bool>> check() {
+    const Result<Bytes> database = co_await fetch_database(self_);
+    if (!database) co_return false;
+    const CheckedDisk disk = check_disk(member_, *database);
+    // A write that was under way does not show at the same place twice.
+    const bool is_repeated = disk.problem == std::exchange(last_problem_, disk.problem);
+    if (disk.state == State::whole) co_return co_await compare_and_seal(disk.seal);
+    if (!is_repeated) co_return false;
+    // Damage elsewhere does no harm until the next start, so the member stops only to be mended.
+    if (disk.has_bad_database || co_await can_be_spared())
+      co_return fail(Code::corrupt, disk.problem);
+    spdlog::error("this member's disk needs mending, but etcd cannot do without it: {}",
+                  disk.problem);
+    co_return true;
+  }
+
+  Task<Result<bool>> compare_and_seal(DatabaseSeal seal) {
+    co_await EtcdPeer::ask_all(peers_, tuning::kEtcdFirstPeerTimeout);
+    const auto opinions = co_await poll_digests(peers_, seal, tuning::kEtcdFirstPeerTimeout);
+    for (const auto [digest, members] : opinions) {
+      if (digest == seal.digest) continue;
+      const auto problem =
+          fmt::format("the database differs from that of {} other members at revision {}", members,
+                      seal.revision);
+      if (members >= majority_) {
+        seal.digest = digest;
+        write(seal);
+        co_return fail(Code::corrupt, problem);
+      }
+      spdlog::warn("{}", problem);
+    }
+    write(seal);
+    co_return true;
+  }
+
+  Task<bool> can_be_spared() {
+    size_t serving = 0;
+    for (EtcdPeer& peer : peers_)
+      serving += (co_await peer.commit_barrier(tuning::kEtcdFirstPeerTimeout)).has_value();
+    co_return serving >= majority_;
+  }
+
+  // The last seal stays true, so a failure costs nothing yet.
+  void write(const DatabaseSeal& seal) {
+    const std::string text = seal.to_text();
+    if (::pwrite(seal_file_.get(), text.data(), text.size(), 0) != std::ssize(text))
+      spdlog::warn("{}", fail_errno("cannot write the checksum of the database").error().message);
+  }
+
+  std::filesystem::path member_;
+  size_t majority_;
+  EtcdPeer& self_;
+  std::span<EtcdPeer> peers_;
+  Fd seal_file_;  // Opened once, so that a folder which is put in this one's place is not touched.
+  std::string last_problem_;
+};
+
+}  // namespace
+
+Error scrub_etcd_disk(const EtcdMemberConfig& config) {
+  LinuxLoop loop;
+  Result<EtcdPeer> self = EtcdPeer::connect(loop, config, config.id);
+  if (!self) return self.error();
+  Result<std::vector<EtcdPeer>> peers = EtcdPeer::connect(loop, config);
+  if (!peers) return peers.error();
+  return loop.run(DiskScrub(config, *self, *peers).run(loop));
+}
+
+}  // namespace tierswap

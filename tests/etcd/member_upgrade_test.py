@@ -1,0 +1,31 @@
+"""A member may go from the last release to this build and back. Its disk is never taken for damaged or old."""
+
+import os
+from pathlib import Path
+
+from tests.etcd.member_disks import MemberDiskTest
+from tests.harness.cluster import Cluster
+from tests.harness.processes import ROOT, TIERSWAP, run
+
+
+class ToAndFro(MemberDiskTest):
+    def setUp(self) -> None:
+        self.earlier = os.environ.get("TIERSWAP_EARLIER") or run(ROOT / "tools/build-revision", Path(TIERSWAP).parent, timeout=None).stdout.strip()
+
+    def play(self, members: int) -> None:
+        self.cluster = self.enterContext(Cluster(program=self.earlier, etcd_nodes=members, **self.plan))
+        for turn, program in enumerate((TIERSWAP, self.earlier, TIERSWAP)):
+            for member, node in self.cluster.nodes.items():
+                self.put(member, value := f"{turn} {member}")
+                self.stop(member)
+                node["argv"][0] = program
+                self.cluster.restart(member)
+                self.assert_answers(member, value)
+        for member in self.cluster.nodes:
+            self.assertNotRegex(self.cluster.node(member).log.read_text(), "damaged|old or empty|cannot be used|after a restore")
+
+    def test_a_sole_member(self) -> None:
+        self.play(1)
+
+    def test_three_members_in_turn(self) -> None:
+        self.play(3)

@@ -435,9 +435,12 @@ Result<FoundStorage> open_storage(const NvmFileOptions& options) {
 
 // A descriptor through which reads of whole pages show what the medium holds. Some file systems
 // accept O_DIRECT and use their cache all the same: ext4 with data=journal, which says so if asked,
-// and those releases of ZFS that do not answer.
+// and those releases of ZFS that do not answer. With FUSE and network file systems, it bypasses
+// only this kernel's cache, and nothing tells what their server does.
 Result<Fd> open_uncached(const Fd& file, const std::filesystem::path& path) {
   constexpr auto kZfsMagic = 0x2fc12fc1;
+  constexpr std::array<uint32_t, 6> kServed = {FUSE_SUPER_MAGIC, NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC,
+                                               SMB2_SUPER_MAGIC, V9FS_MAGIC,      CEPH_SUPER_MAGIC};
   struct statfs system{};
   struct statx about{};
   if (::fstatfs(file.get(), &system) != 0 ||
@@ -451,11 +454,14 @@ Result<Fd> open_uncached(const Fd& file, const std::filesystem::path& path) {
   if (!uncached && errno != EINVAL) return fail_errno("cannot open " + path.native());
   const bool is_ignored = (about.stx_mask & STATX_DIOALIGN) != 0 ? about.stx_dio_offset_align == 0
                                                                  : system.f_type == kZfsMagic;
-  if (uncached && (cache_is_medium || !is_ignored)) return uncached;
-  return fail(Code::invalid,
-              "the file system of " + path.native() +
-                  " has no direct I/O, so its cache would hide damage on the drive; move the data "
-                  "folder to XFS, or to ext4 without data=journal");
+  const bool has_server =
+      !S_ISBLK(about.stx_mode) && std::ranges::count(kServed, system.f_type) > 0;
+  if (uncached && !has_server && (cache_is_medium || !is_ignored)) return uncached;
+  return fail(
+      Code::invalid,
+      "the file system of " + path.native() +
+          " has no direct I/O to its drive, so a cache would hide damage there; move the data "
+          "folder to XFS, or to ext4 without data=journal");
 }
 
 }  // namespace

@@ -68,8 +68,15 @@ Task<Result<>> HostClient::set_vm(pb::VmLimits limits) {
   return patch(vm_target(limits.name(), limits.id()), std::move(changes));
 }
 
-// A change that was overtaken has had no effect, and this caller still wants it.
 Task<Result<>> HostClient::patch(std::string target, Json changes) {
+  const Result<Json> set =
+      co_await call_with_ticket("PATCH", std::move(target), std::move(changes));
+  if (!set) co_return fail(set);
+  co_return {};
+}
+
+// A change that was overtaken has had no effect, and this caller still wants it.
+Task<Result<Json>> HostClient::call_with_ticket(std::string method, std::string target, Json body) {
   for (Retry retry(*loop_, tuning::kOvertakenChangeRetry);; co_await retry.wait()) {
     const Result<Json> now = co_await call("GET", "/v1/host", {}, tuning::kAdminChangeTimeout);
     if (!now) co_return fail(now);
@@ -77,17 +84,15 @@ Task<Result<>> HostClient::patch(std::string target, Json changes) {
     std::string with_ticket = target;
     if (now->contains("ticket"))
       with_ticket += (target.contains('?') ? "&ticket=" : "?ticket=") + now->value("ticket", "");
-    const Result<Json> set =
-        co_await call("PATCH", with_ticket, changes, tuning::kAdminChangeTimeout);
-    if (set) co_return {};
-    if (!failed_with(set, Code::fenced) || retry.is_exhausted()) co_return fail(set);
+    Result<Json> answer = co_await call(method, with_ticket, body, tuning::kAdminChangeTimeout);
+    if (!failed_with(answer, Code::fenced) || retry.is_exhausted()) co_return answer;
   }
 }
 
 Task<Result<pb::VmRemoved>> HostClient::remove_vm(pb::RemoveVm removal) {
   const std::string target =
       fmt::format("{}&force={}", vm_target(removal.name(), removal.id()), removal.force());
-  const Result<Json> answer = co_await call("DELETE", target, {}, tuning::kAdminChangeTimeout);
+  const Result<Json> answer = co_await call_with_ticket("DELETE", target, {});
   if (!answer) co_return fail(answer);
   pb::VmRemoved removed;
   removed.set_stored_bytes(answer->value("discarded_bytes", uint64_t{0}));

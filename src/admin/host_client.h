@@ -20,8 +20,8 @@ class HostClient {
   Task<Result<pb::VmRemoved>> remove_vm(pb::RemoveVm removal);
 
  private:
-  // `target` ends where a parameter can follow.
   Task<Result<>> patch(std::string target, api::Json changes);
+  Task<Result<api::Json>> call_with_ticket(std::string method, std::string target, api::Json body);
   Task<Result<api::Json>> call(std::string method, std::string target, api::Json body,
                                Duration timeout);
 

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "base/deferred.h"
 #include "host/daemon/tuning.h"
 #include "registry/names.h"
 
@@ -26,6 +27,10 @@ Result<std::string> vm_name_in(std::string_view part) {
   }
   if (part.empty() && !name.empty()) return name;
   return fail(Code::invalid, "the path must end with a VM's name");
+}
+
+Task<> carry_out(Task<Result<api::Json>> request, Promise<Result<api::Json>> answer) {
+  answer.set(co_await request);
 }
 
 }  // namespace
@@ -143,8 +148,18 @@ Task<HttpAnswer> HostApi::handle(HttpRequest request) {
   const std::string query = mark == std::string::npos ? "" : request.target.substr(mark + 1);
   const Time now = control_.now();
   const RequestTime implied{std::min(now, request.quiet_since + tuning::kImpliedTicketDelay), now};
-  const Result<Json> result = co_await route(request.method, request.target.substr(0, mark),
-                                             Arguments(query, request.body, implied));
+  const Promise<Result<Json>> answer;
+  const TimerId timeout = loop_.at(now + tuning::kApiAnswerTimeout, [answer, host = host_] {
+    answer.set(fail(
+        Code::unreachable,
+        host_name(host) +
+            " has not finished this yet, and still may; see whether `tierswap status` is healthy"));
+  });
+  const Deferred cancel_timeout([&] { loop_.cancel(timeout); });
+  requests_.spawn(carry_out(route(request.method, request.target.substr(0, mark),
+                                  Arguments(query, request.body, implied)),
+                            answer));
+  const Result<Json> result = co_await answer.future();
   if (!result) co_return api::error_answer(result.error());
   co_return api::answer(request.method == "POST" ? 201 : 200, *result);
 }

@@ -13,7 +13,8 @@ class HostApi {
  public:
   using PollLoads = std::function<Task<Result<HostStatuses>>()>;
 
-  HostApi(uint32_t host, HostControl& control) : host_(host), control_(control) {}
+  HostApi(Loop& loop, uint32_t host, HostControl& control)
+      : loop_(loop), host_(host), control_(control) {}
   // Call it before the first request. The network that it needs is made after the API.
   void poll_loads_with(PollLoads poll) { poll_loads_ = std::move(poll); }
 
@@ -32,9 +33,11 @@ class HostApi {
   Task<Result<api::Json>> set_vm(std::string name, Arguments arguments);
   Task<Result<api::Json>> remove_vm(std::string name, Arguments arguments);
 
+  Loop& loop_;
   uint32_t host_;
   HostControl& control_;
   PollLoads poll_loads_;
+  Scope requests_;
 };
 
 }  // namespace tierswap

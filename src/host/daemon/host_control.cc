@@ -104,7 +104,11 @@ void HostControl::note_change(const std::string& vm, std::optional<RequestTime> 
 
 Task<Result<>> HostControl::set_draining(bool draining) {
   const Result<> recorded = co_await registration_.set_draining(draining);
-  if (changing_) co_await change_ended_.wait();  // That change may be past the check.
+  // A change that is under way may be past the check.
+  const Time deadline = loop_.now() + tuning::kApiAnswerTimeout;
+  if (changing_) co_await change_ended_.wait(deadline);
+  if (loop_.now() >= deadline)
+    co_return fail(Code::unreachable, "an earlier change may still add a VM; try again");
   co_return recorded;
 }
 
@@ -166,6 +170,8 @@ Task<Result<pb::Reply>> HostControl::add_vm(pb::VmSpec spec, bool is_restart, pb
     co_return fail(Code::conflict,
                    fmt::format("a VM named {} already exists; choose another name", spec.name()));
   }
+  // No delayed request may reach a VM that a guest's start has added since, either.
+  if (!sent) sent = RequestTime{loop_.now(), loop_.now()};
   if (const Result<> in_order = take_turn(spec.name(), sent); !in_order) co_return fail(in_order);
   if (!is_restart) {
     if (const Result<> open = co_await registration_.check_admits_vms(); !open)
@@ -182,13 +188,15 @@ Task<Result<pb::Reply>> HostControl::add_vm(pb::VmSpec spec, bool is_restart, pb
 
 Task<Result<pb::Reply>> HostControl::remove_vm(pb::RemoveVm request, pb::HostStatus now,
                                                std::optional<RequestTime> sent) {
-  note_change(request.name(), sent);
   const Result<pb::VmStatus> found = locate(now, request.name(), request.id());
   // A caller that repeats a removal takes either failure to mean that its VM is gone for good.
   if (!found) {
+    note_change(request.name(), sent);
     const Result<> confirmed = co_await shard_.confirm_removals();
     co_return confirmed ? fail(found) : fail(confirmed);
   }
+  if (const Result<> in_order = take_turn(request.name(), sent); !in_order)
+    co_return fail(in_order);
   const uint64_t stored_bytes = (found->local_pages() + found->pool_pages()) * kPageSize;
   const auto removed = co_await shard_.remove_vm(std::move(request), stored_bytes);
   if (!removed) co_return fail(removed);

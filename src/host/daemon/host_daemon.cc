@@ -164,7 +164,7 @@ Result<> run_host(const HostConfig& config, const std::filesystem::path& config_
   KeyUpdater keys(loop, **etcd, config.tls, host_name(config.id), config.etcd_tls);
   Registration registration(loop, **etcd, config, machine.id);
   HostControl control(loop, config, registration, shard);
-  HostApi api(config.id, control);
+  HostApi api(loop, config.id, control);
   HttpsServer api_server(loop, std::bind_front(&HostApi::handle, &api));
   const auto network = make_tls_network(
       loop, config.tls, {.accept_http = std::bind_front(&HttpsServer::accept, &api_server)});

@@ -16,6 +16,8 @@ constexpr int kMaxFollowingAttempts = 5;
 // A change waits this long for its turn. Without etcd each one ahead of it takes many seconds to
 // fail, and docs/api.md promises an answer within 30 s.
 constexpr Duration kChangeQueueTimeout = 15s;
+// A request that takes longer than this is answered with `unavailable`, and goes on.
+constexpr Duration kApiAnswerTimeout = 28s;
 
 // Removing a VM waits this long for its clients to go, since one that has just exited may not have
 // been noticed yet.

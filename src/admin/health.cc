@@ -313,8 +313,15 @@ class ProblemFinder {
       report(node.disk_has_failed() ? kPoolDiskFailed : kPoolNodeBehind,
              "waiting for " + node.waiting_for());
     }
-    if (node.single_copy_bytes() > 0)
+    const auto has_damage = [&](const auto& other) {
+      return other.second && &*other.second != &node && other.second->damaged_segments() > 0;
+    };
+    if (node.single_copy_bytes() > 0) {
       report(kSingleCopies, format_size(node.single_copy_bytes()) + " has no second copy");
+    } else if (node.disk_has_failed() && std::ranges::any_of(view.pool_nodes, has_damage)) {
+      // What it copied while it could not read has the same holes, and so counts as a second copy.
+      report(kSingleCopies, "may hold the only good copy of what is damaged on other nodes");
+    }
     if (exceeds(node.used_bytes(), tuning::kPoolFillingShare, node.capacity_bytes())) {
       report(kPoolFilling,
              format_size(node.used_bytes()) + " used of " + format_size(node.capacity_bytes()));

@@ -40,14 +40,15 @@ Result<> check_drain(PoolNodeId draining, const ClusterView& view,
   const uint64_t one_copy = bytes_to_back(view, disks);
   uint64_t room = 0;
   for (const auto& [id, status] : view.pool_nodes) {
-    if (PoolNodeId{id} == draining || !status || status->state() != pb::PoolMember::ACTIVE)
+    if (PoolNodeId{id} == draining || !status || status->state() != pb::PoolMember::ACTIVE ||
+        status->disk_has_failed())
       continue;
     room += std::min(status->grantable_bytes(), one_copy);  // No node holds both copies.
   }
   if (room >= 2 * one_copy) return {};
   return fail(Code::no_space,
               fmt::format("hosts have reserved or stored {} of the pool, and without {} the nodes "
-                          "that answer can back only {}. Add a node with `tierswap pool add`, or "
+                          "that work can back only {}. Add a node with `tierswap pool add`, or "
                           "remove VMs. With --force it drains anyway, and swap-outs within a quota "
                           "are refused once the pool is full",
                           format_size(2 * one_copy), node_name(draining), format_size(room)));

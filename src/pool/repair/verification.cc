@@ -15,7 +15,7 @@ Task<bool> is_dispensable(Loop& loop, const SegmentStore& store, ReplicaQuery& q
   for (Retry retry(loop, tuning::kCopyVerificationRetry);; co_await retry.wait()) {
     const Finding finding = (co_await query.ask(std::vector{key}, true)).findings.front();
     const bool is_gone = !store.find(key) && !store.is_pending(key);
-    if (is_gone || finding.dead || !std::ranges::all_of(finding.holders, &Holder::differs))
+    if (is_gone || finding.dead || std::ranges::any_of(finding.holders, &Holder::whole))
       co_return true;
     if (retry.is_exhausted()) co_return false;
   }

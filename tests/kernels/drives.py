@@ -37,7 +37,7 @@ class DriveTest(unittest.TestCase):
 
     def make_volume(self, sector_size: int) -> None:
         self.words |= {f"/dev/nvme{number}n1": self.drive(sector_size) for number in range(3)}
-        self.follow("mdadm --create", "vgcreate", "lvcreate", "blkdiscard")
+        self.follow("mdadm --create", "vgcreate", "lvcreate")
         self.addCleanup(run, "sh", "-c", "dmsetup remove --noudevsync tierswap-nvm && rm -r /dev/tierswap && mdadm --stop /dev/md0")
 
 

@@ -18,6 +18,23 @@ uint64_t id_from(ByteView text) {
   return boost::endian::load_big_u64(hash.data());
 }
 
+// Their peer URLs by id, or none if no cluster of that name has that id. The config may no longer
+// list as many members as there were.
+std::map<uint64_t, std::string> founders_of(uint64_t cluster_id, const std::string& name) {
+  constexpr uint32_t kMostFounders = 100;
+  std::map<uint64_t, std::string> urls;
+  for (uint32_t number = 0; number < kMostFounders; ++number) {
+    urls[id_from(peer_url(number) + name)] = peer_url(number);
+    Bytes ids;
+    for (const auto& [id, url] : urls) {
+      const uint64_t big_endian = boost::endian::native_to_big(id);
+      ids.append(reinterpret_cast<const char*>(&big_endian), sizeof big_endian);
+    }
+    if (id_from(ids) == cluster_id) return urls;
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> check_owner(const EtcdMemberConfig& config, const CheckedDisk& disk, LogOwner owner) {
@@ -28,15 +45,8 @@ Result<> check_owner(const EtcdMemberConfig& config, const CheckedDisk& disk, Lo
             "{} is {}'s, and is left as it is; give etcd/{} its own data folder, or an empty one",
             config.data.string(), whose, config.id));
   };
-  std::map<uint64_t, std::string> urls;
-  for (uint32_t id = 0; id < config.peers.size(); ++id)
-    urls[id_from(peer_url(id) + config.cluster)] = peer_url(id);
-  Bytes founders;
-  for (const auto& [id, url] : urls) {
-    const uint64_t big_endian = boost::endian::native_to_big(id);
-    founders.append(reinterpret_cast<const char*>(&big_endian), sizeof big_endian);
-  }
-  if (id_from(founders) != owner.cluster) return refuse("another cluster");
+  std::map<uint64_t, std::string> urls = founders_of(owner.cluster, config.cluster);
+  if (urls.empty()) return refuse("another cluster");
 
   // A member that has only just joined is not yet in its own list.
   urls.insert(disk.peer_urls.begin(), disk.peer_urls.end());

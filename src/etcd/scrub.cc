@@ -71,11 +71,21 @@ class DiskScrub {
     co_return true;
   }
 
+  // Whether the others have a quorum without this member, or can get one once it waits with them.
   Task<bool> can_be_spared() {
-    size_t serving = 0;
-    for (EtcdPeer& peer : peers_)
-      serving += (co_await peer.commit_barrier(tuning::kEtcdFirstPeerTimeout)).has_value();
-    co_return serving >= majority_;
+    co_await EtcdPeer::ask_all(peers_, tuning::kEtcdMaxPeerTimeout);
+    size_t running = 0;
+    size_t waiting = 0;
+    size_t lost_data = 0;
+    for (const EtcdPeer& peer : peers_) {
+      running += std::holds_alternative<RunningMember>(peer.state());
+      if (const auto* member = std::get_if<WaitingMember>(&peer.state())) {
+        ++waiting;
+        lost_data += member->lost_data;
+      }
+    }
+    co_return running >= majority_ ||
+        (running + waiting == peers_.size() && peers_.size() - lost_data >= majority_);
   }
 
   // The last seal stays true, so a failure costs nothing yet.

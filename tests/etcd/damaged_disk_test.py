@@ -51,6 +51,14 @@ class OneOfThree(DamageTest):
         for member in MEMBERS:
             self.assert_answers(member, VALUE)
 
+    def test_a_log_that_goes_bad_in_service_does_not_keep_the_rebooted_others_waiting(self) -> None:
+        self.cluster.kill("etcd/1", "etcd/2")
+        self.spoil(self.log_file("etcd/0"))
+        self.boot("etcd/1", "etcd/2")
+        self.wait_for_exit("etcd/0")
+        self.cluster.restart("etcd/0")
+        self.assert_everywhere(VALUE)
+
     def test_the_others_outvote_a_database_that_its_own_disk_cannot_fault(self) -> None:
         """It has no checksum yet, as after an upgrade, and its bad bit gives a value that its log has too."""
         for value in "version 0", "version 1":

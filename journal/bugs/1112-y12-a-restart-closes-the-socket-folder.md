@@ -16,7 +16,7 @@ The host's unit has no `RuntimeDirectory`. The daemon makes the folder itself.
 
 ## Test
 
-`handover_test.SocketFolder` checks the unit, and that the daemon makes the folder with the right mode. The tester's script, which does to the folder what the unit has systemd do, passes with a restart and with a reload. None of these runs systemd itself.
+`handover_test.SocketFolder` checks the unit, and that the daemon makes the folder with the right mode. The tester's script, which does to the folder what the unit has systemd do, passes with a restart and with a reload. `tests/kernels/under_systemd.py` starts, reloads and restarts the unit under a real systemd, in an emulated machine. It fails with the former unit.
 
 ## Cost
 

@@ -213,7 +213,12 @@ void RecordLog::claim_extents() {
 // A disk that is too full for a log does without, until a later start.
 Task<bool> RecordLog::open() {
   pb::PoolChange::RecordLog log = state_.record_log();
-  const bool is_whole = log.extents().empty() || co_await replay(log);
+  const Findings found = co_await read_ring(log);
+  replay(found.batches);
+  const uint64_t end = std::max(found.end, machine_.rollback_marker.last_logged_batch() + 1);
+  // Only the marker can show that no acknowledged batch lies in what could not be read.
+  const bool is_whole = log.extents().empty() || (found.batches.size() == end - log.first_batch() &&
+                                                  (found.is_certain || journal_.has_own_marker()));
   const uint64_t bytes = std::min(machine_.nvm.size() / tuning::kDiskBytesPerRecordLogByte,
                                   tuning::kMaxRecordLogBytes);
   const uint64_t wanted = divide_up(bytes, journal_.extent_bytes());
@@ -228,7 +233,7 @@ Task<bool> RecordLog::open() {
   for (const uint32_t extent : log.extents())
     offsets.push_back(journal_.offset_of(ExtentId{extent}));
   log.set_key(machine_.loop.random());
-  log.set_first_batch(machine_.rollback_marker.last_logged_batch() + 1);
+  log.set_first_batch(std::max(end + 1, RecordRing::kFirstUniqueNumber));  // `end` may be torn.
   journal_.append(pool_change::record_log(log));
   const std::scoped_lock lock(shared_->mutex);
   shared_->ring = RecordRing(std::move(offsets), journal_.extent_bytes(), log.key());
@@ -241,7 +246,7 @@ Task<bool> RecordLog::open() {
 Task<RecordLog::Findings> RecordLog::read_ring(const pb::PoolChange::RecordLog& found) {
   Findings findings;
   std::set<uint64_t> whole_reads;
-  for (int read = 0; read < tuning::kMaxRecordLogReads && !findings.is_certain; ++read) {
+  for (int read = 0; read < tuning::kMaxRecordLogReads; ++read) {
     Bytes bytes;
     bool is_whole = true;
     for (const uint32_t extent : found.extents()) {
@@ -251,21 +256,22 @@ Task<RecordLog::Findings> RecordLog::read_ring(const pb::PoolChange::RecordLog& 
       is_whole &= part.unreadable.empty();
     }
     findings.batches.merge(RecordRing::scan(bytes, found));
-    findings.is_certain = is_whole && !whole_reads.insert(checksum(bytes)).second;
+    findings.end =
+        findings.batches.empty() ? found.first_batch() : findings.batches.rbegin()->first + 1;
+    if (!is_whole || whole_reads.insert(checksum(bytes)).second) continue;
+    findings.is_certain = !RecordRing::has_damaged(bytes, found.key(), findings.end);
+    break;
   }
   co_return findings;
 }
 
 // The journal may have later catalogs than the first of these differences, which must not undo
 // them.
-Task<bool> RecordLog::replay(const pb::PoolChange::RecordLog& found) {
-  const auto [batches, is_certain] = co_await read_ring(found);
-  uint64_t end = std::max(found.first_batch(), machine_.rollback_marker.last_logged_batch() + 1);
+void RecordLog::replay(const std::map<uint64_t, pb::LoggedRecords>& batches) {
   std::map<OwnerId, Serial> catalogs;
   const std::scoped_lock lock(shared_->mutex);
   for (const auto& [number, batch] : batches) {
     rare_path<"record log: a batch is replayed">();
-    end = std::max(end, number + 1);
     for (int i = 0; i < batch.owners_size(); ++i) {
       const OwnerId owner{batch.owners(i)};
       pb::LedgerRecord record;
@@ -276,9 +282,6 @@ Task<bool> RecordLog::replay(const pb::PoolChange::RecordLog& found) {
       shared_->unfolded[owner].add(record);
     }
   }
-  // Only the marker can show that no later batch lies in what could not be read.
-  co_return batches.size() == end - found.first_batch() &&
-      (is_certain || journal_.has_own_marker());
 }
 
 // While it has records to fold, the next difference must follow those, whatever else the journal

@@ -69,11 +69,12 @@ class RecordLog {
  private:
   struct Findings {
     std::map<uint64_t, pb::LoggedRecords> batches;
+    uint64_t end = 0;         // The number after the last.
     bool is_certain = false;  // That the ring has no others.
   };
 
   Task<Findings> read_ring(const pb::PoolChange::RecordLog& found);
-  Task<bool> replay(const pb::PoolChange::RecordLog& found);
+  void replay(const std::map<uint64_t, pb::LoggedRecords>& batches);
 
   Machine machine_;
   Journal& journal_;

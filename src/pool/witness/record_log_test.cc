@@ -140,6 +140,28 @@ TEST_F(LoggedRecord, IsMissedAfterARebootIfItCannotBeRead) {
   expect_other_ids_after_a_start();
 }
 
+TEST_F(LoggedRecord, IsMissedAfterARebootWhicheverOfItsFieldsIsDamaged) {
+  for (const uint64_t byte : {0, 8, 15, 16, 17, 23, 30}) {
+    const uint64_t disk = owner.read_ledger(0).witness().disk();
+    replace_catalog();
+    const uint64_t last = send_to_the_log_alone();
+    node.lose_power();
+    node.disk.flip_bit(last + byte);
+    pool.start(0);
+    EXPECT_NE(owner.read_ledger(0).witness().disk(), disk) << byte;
+  }
+}
+
+TEST_F(LoggedRecord, IsNotSuspectedInWhatEarlierBootsHaveLeft) {
+  for (const int batches : {5, 2, 0, 1, 0, 3}) {
+    for (int sent = 0; sent < batches; ++sent) send(difference(1));
+    node.lose_power();
+    pool.start(0);
+    EXPECT_TRUE(has_everything());
+    replace_catalog();
+  }
+}
+
 TEST_F(LoggedRecord, IsNotSuspectedInABadBlockThatTheMarkerRulesOut) {
   node.disk.make_unreadable(send_to_the_log_alone() + kBlockSize);
   pool.start(0);

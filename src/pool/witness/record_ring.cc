@@ -1,5 +1,8 @@
 #include "pool/witness/record_ring.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "format/checksum.h"
 #include "format/plain.h"
 #include "journal/extents.h"
@@ -30,6 +33,25 @@ std::map<uint64_t, pb::LoggedRecords> RecordRing::scan(ByteView bytes,
     ensure(batches[header.number].ParseFromString(payload), "a right checksum covers a batch");
   }
   return batches;
+}
+
+// The damage may be in any field of the header, so two of the three must fit.
+bool RecordRing::has_damaged(ByteView bytes, uint64_t key, uint64_t number) {
+  if (number < kFirstUniqueNumber) return false;
+  for (; !bytes.empty(); bytes.remove_prefix(kBlockSize)) {
+    const auto header = load<Header>(bytes);
+    const ByteView rest = bytes.substr(sizeof header, kSectorSize - sizeof header);
+    const auto sums_up = [&](uint64_t length) {
+      return header.checksum == checksum(rest.substr(0, length), key + number);
+    };
+    if (header.length <= rest.size()) {
+      if (header.number == number || sums_up(header.length)) return true;
+    } else if (header.number == number &&
+               std::ranges::any_of(std::views::iota(0UZ, rest.size() + 1), sums_up)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 uint64_t RecordRing::start_for(uint64_t bytes) const {

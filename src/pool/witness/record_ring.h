@@ -15,6 +15,10 @@ namespace tierswap {
 
 class RecordRing {
  public:
+  // From this one on, a disk never has two batches of one number. Release 0.2.0 began with 1 again
+  // after each reboot.
+  static constexpr uint64_t kFirstUniqueNumber = uint64_t{1} << 48;
+
   RecordRing() = default;
   // `offsets` are where its extents lie on the disk.
   RecordRing(std::vector<uint64_t> offsets, uint64_t extent_bytes, uint64_t key)
@@ -23,6 +27,9 @@ class RecordRing {
   // The whole batches that the ring's bytes have from the log's first on, by number.
   static std::map<uint64_t, pb::LoggedRecords> scan(ByteView bytes,
                                                     const pb::PoolChange::RecordLog& log);
+  // For a batch that scan() has not found: whether it is there, but damaged. That shows only if it
+  // fits one sector, since a longer one may have been torn, and then was never acknowledged.
+  static bool has_damaged(ByteView bytes, uint64_t key, uint64_t number);
 
   uint64_t size() const { return offsets_.size() * extent_bytes_; }
   uint64_t used() const { return starts_.empty() ? 0 : end_ - starts_.begin()->second; }

@@ -2,46 +2,14 @@
 // announce a restore of etcd in each of its waits. Every reboot here has a new boot id.
 #include <gmock/gmock.h>
 
-#include "sim/run/test_story.h"
+#include "sim/run/test_reboot_story.h"
 
 namespace tierswap::sim {
 namespace {
 
 enum class End : uint8_t { kill, reboot };
 
-struct Interruption : Story {
-  Interruption() : Story(/*seed=*/1, /*pool_nodes=*/3, /*has_external_etcd=*/false) {
-    host.computer.disk.write_latency = 1ms;
-  }
-
-  void reboot() {
-    host.lose_power();
-    host.boot = BootId{std::to_underlying(host.boot) + 1};
-  }
-  // Returns the disk that was taken out.
-  Image reboot_onto(Image other) {
-    reboot();
-    Image taken = host.computer.disk.durable();
-    host.computer.disk.restore(std::move(other));
-    return taken;
-  }
-  bool comes_up() {
-    start(host);
-    return world.run_until([&] { return takes_clients(host); }, 80s);
-  }
-  std::string waiting_for() const { return host.daemon->status().waiting_for(); }
-  std::optional<CommitCounter> counter() const { return host.computer.rollback_marker.counter; }
-  PageLocation place_of(PageNo page) const {
-    return host.daemon->location_of(VmId{host.vm->space().spec().id()}, page);
-  }
-  std::vector<PageNo> pool_pages() const {
-    std::vector<PageNo> found;
-    for (PageNo page = 0; page < kPages; ++page) {
-      if (place_of(page).in_pool()) found.push_back(page);
-    }
-    return found;
-  }
-
+struct Interruption : RebootStory {
   // A step is a commit, or a write to etcd. False if the start needs fewer.
   bool end_start_after(int steps, End end) {
     steps_left = steps;
@@ -119,15 +87,10 @@ struct Interruption : Story {
     world.run_for(5s);
   }
 
-  HostActor& host = hosts[0];
   int steps_left = 0;
 };
 
-struct Quiet {
-  Quiet() { spdlog::set_level(spdlog::level::critical); }
-};
-
-class InterruptedStart : public testing::TestWithParam<End>, Quiet {};
+class InterruptedStart : public testing::TestWithParam<End> {};
 INSTANTIATE_TEST_SUITE_P(Ends, InterruptedStart, testing::Values(End::kill, End::reboot));
 
 TEST_P(InterruptedStart, StillFindsThePagesThatWereMoved) {
@@ -200,7 +163,7 @@ TEST_P(InterruptedStart, StillRecoversFromAnOldOrEmptyDisk) {
 }
 
 // The parameter is a part of what the start says that it waits for.
-class NewEraDuringAStart : public testing::TestWithParam<const char*>, Quiet {
+class NewEraDuringAStart : public testing::TestWithParam<const char*> {
  protected:
   void begin_era_in_the_wait(EraCause cause) {
     story.start(story.host);
@@ -238,7 +201,7 @@ TEST_P(NewEraDuringAStart, AColdStartNeedsNone) {
   story.expect_every_page();
 }
 
-class RestoreDuringAStart : public testing::Test, Quiet {
+class RestoreDuringAStart : public testing::Test {
  protected:
   Interruption story;
 };

@@ -116,7 +116,8 @@ Task<> Shard::Parts::begin_epoch(const StartPlan& plan) {
   start_state.set_is_open_ended(verdict.is_open_ended);
   *start_state.mutable_recovered_from() =
       recovers ? encode(verdict.recovered_from) : earlier.recovered_from();
-  start_state.set_may_have_moved(earlier.may_have_moved() || verdict.outlasts_lease);
+  start_state.set_may_have_moved((earlier.may_have_moved() && index_writer.is_unchanged()) ||
+                                 verdict.outlasts_lease);
   pb::HostChange change;
   if (verdict.action == Action::resume) {
     start_state.set_first_epoch(

@@ -34,6 +34,11 @@ class Rival {
     kill();
     computer.lose_power();
   }
+  // From then on it has the first machine's id, and only its boot id tells it apart.
+  void boot_as_clone(uint64_t boot) {
+    lose_power();
+    options_.host_machine = {.id = MachineId{1}, .boot = BootId{boot}};
+  }
   void start(bool takes_over = false) {
     kill();
     computer.boot();

@@ -79,10 +79,11 @@ Task<Result<StoredRoot>> swap_root(Machine machine, const LedgerOwner& owner, St
                                    pb::LedgerRoot root, pb::RollCall roll_call) {
   pb::DiskRecord record;
   record.set_reservation_bytes(stored.record.reservation_bytes());
-  // For operators. The host goes by the root alone.
+  // For operators, and for the daemon's registration. The shard goes by the root alone.
   record.set_issued(incarnation_of(Epoch{root.epoch()}));
   record.set_incarnation(root.head().counter().incarnation());
   record.set_commits(root.head().counter().commits());
+  record.set_machine(root.machine());
   if (is_legacy(root.head())) *record.mutable_pool_members() = stored.record.pool_members();
   *record.mutable_roll_call() = std::move(roll_call);
   record.set_ledger_root(root.SerializeAsString());

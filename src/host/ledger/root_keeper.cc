@@ -80,7 +80,13 @@ Task<Result<>> Ledger::update_root() {
     co_return fail(Code::fenced);
   }
   if (owes_roll_call(stored) && !has_heard_pool(stored.era)) co_return fail(Code::unreachable);
-  roll_call_.reset();
+  // Without a pool, only a successor's own daemon can show that etcd has forgotten it. So each
+  // writes its root, which stops the earlier one, and goes on only if that has stood for a while.
+  // No successor has served while the lease is held.
+  const bool awaits_rival = roll_call_ && is_without_pool() && !roll_call_->has_order &&
+                            !lease_.is_held() &&
+                            asked_at < roll_call_->began + tuning::kRivalAnswerTime;
+  if (!awaits_rival) roll_call_.reset();
 
   if (witnesses_.propose({epoch(), update_head()})) co_await save_sets();
   const pb::LedgerRoot root = make_root(stored.root);
@@ -88,7 +94,7 @@ Task<Result<>> Ledger::update_root() {
   const uint64_t catalog = stored_catalog_;
   const pb::Era era = stored.era;
   pb::RollCall roll_call = stored.record.roll_call();
-  roll_call.set_era(era.id());
+  if (!awaits_rival) roll_call.set_era(era.id());
   if (made_up_for_ == era.restore()) roll_call.set_restore(era.restore());
 
   if (root.SerializeAsString() != stored.record.ledger_root() ||
@@ -100,6 +106,7 @@ Task<Result<>> Ledger::update_root() {
     root_ = std::move(*swapped);
     if (root_->era.id() != era.id()) co_return fail(Code::unreachable);
   }
+  if (awaits_rival) co_return fail(Code::unreachable);
 
   heard_era_.reset();
   if (witnesses_.sets().has_proposed()) {

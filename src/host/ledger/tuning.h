@@ -15,6 +15,9 @@ constexpr Duration kReplaceWitnessAfter = 5s;
 
 // With the time that a write takes, the recorded head is then at most a second old.
 constexpr Duration kHeadInterval = 750ms;
+// A daemon that runs and reaches etcd puts its root back within this time, even if a call to an
+// etcd that was down must time out first.
+constexpr Duration kRivalAnswerTime = 5s;
 // A witness that answers pings gets this long, since its disk may be very slow.
 constexpr Duration kRecordTimeout = 30s;
 // One that takes longer than this counts as out of reach, so that etcd can stand in for it.

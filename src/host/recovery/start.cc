@@ -4,6 +4,7 @@
 
 #include "base/rare_path.h"
 #include "format/manifest.h"
+#include "host/ledger/tuning.h"
 #include "host/recovery/tuning.h"
 #include "registry/era.h"
 
@@ -185,6 +186,9 @@ Task<Result<StartPlan>> Start::run() {
       plan.epoch = make_epoch(journal_.counter().incarnation, index_.start_state().boot() + step);
     } else if (!etcd) {
       continue;
+    } else if (!epoch_ && verdict.may_have_rival && called_in_era_ != era_.id()) {
+      co_await call_for_rival(*etcd);
+      continue;
     } else if (!epoch_) {
       const bool is_blank = journal_.counter() == CommitCounter{};
       co_await take_epoch(*etcd, verdict.last_incarnation,
@@ -270,6 +274,21 @@ Task<> Start::wait_at(const Verdict& verdict, const Evidence& evidence) {
   wait_.set(std::move(what), remedy, std::move(cost));
 }
 
+// Names this machine in the root, but fences nobody. A daemon that still runs puts its own back,
+// and the next verdict then finds that the host has run elsewhere.
+Task<> Start::call_for_rival(StoredRoot stored) {
+  wait_.set("a daemon that may run this host on another machine to say so, which takes 5 s");
+  pb::LedgerRoot root = stored.root;
+  name_machine(root, stored.root, owner_.machine);
+  pb::RollCall roll_call = stored.record.roll_call();
+  if (co_await swap_root(machine_, owner_, std::move(stored), std::move(root),
+                         std::move(roll_call))) {
+    co_await machine_.loop.sleep(tuning::kRivalAnswerTime);
+    called_in_era_ = era_.id();
+  }
+  survey_.begin_again({});
+}
+
 // A restored etcd can issue an incarnation twice, so each counts its boots from a random point.
 Task<> Start::take_epoch(StoredRoot stored, uint32_t above, bool is_new_host) {
   last_tried_ = std::max(last_tried_, above) + 1;
@@ -323,7 +342,8 @@ Task<bool> Start::inherit(const Evidence& evidence, StartPlan& plan) {
   }
   auto vms = co_await find_vms(Registry(machine_.etcd), owner_.id, heir.manifest);
   if (!vms) {
-    wait_.set("etcd, to list its VMs after losing its disk");
+    wait_.set("etcd, to list its VMs after losing its disk" +
+              (failed_with(vms, Code::corrupt) ? ": " + vms.error().message : ""));
     co_return false;
   }
   heir.vms = std::move(*vms);

@@ -35,6 +35,7 @@ class Start {
  private:
   Result<Evidence> gather();
   Task<> wait_at(const Verdict& verdict, const Evidence& evidence);
+  Task<> call_for_rival(StoredRoot stored);
   Task<> take_epoch(StoredRoot stored, uint32_t above, bool is_new_host);
   bool has_lost_epoch(const Evidence& evidence) const;
   Task<bool> inherit(const Evidence& evidence, StartPlan& plan);
@@ -50,7 +51,8 @@ class Start {
   std::optional<Epoch> epoch_;
   uint32_t last_tried_ = 0;  // An incarnation is used once, even if a restore has undone its swap.
   pb::Era era_;
-  CommitCounter missed_change_;  // What has shown the disk to be old may fall silent.
+  std::optional<uint64_t> called_in_era_;  // In which a rival has had time to answer.
+  CommitCounter missed_change_;            // What has shown the disk to be old may fall silent.
   std::set<Obstacle> overruled_;
   Obstacle offered_ = Obstacle::none;
 };

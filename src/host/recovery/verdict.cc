@@ -285,6 +285,10 @@ Verdict judge(const Evidence& evidence) {
   // A supervisor cannot tell a cold start from one on old disks.
   const bool may_have_gone_back =
       evidence.has_external_etcd || !is_of_era(evidence.etcd->record.roll_call(), era);
+  // It may be a clone that was replaced, or etcd may have lost the only record of a move.
+  verdict.may_have_rival = !evidence.machine.takes_over && !is_new_host &&
+                           ((has_lower_counter && may_hold_lease(evidence.machine, root.head())) ||
+                            (!has_pool && !is_of_era(evidence.etcd->record.roll_call(), era)));
   const bool has_lost_majority = found.lost >= found.majority();
   if (verdict.action != Action::reboot && has_pool) {
     verdict.doubt =

@@ -72,6 +72,7 @@ struct Verdict {
   Action action = Action::reboot;   // With an obstacle, by the evidence so far.
   Doubt doubt = Doubt::none;        // For the last two actions.
   bool outlasts_lease = false;      // A daemon on another machine may still have one.
+  bool may_have_rival = false;      // A successor, of which only its own daemon could tell.
   bool is_mixed = false;            // See StartState.
   uint32_t last_incarnation = 0;    // That anybody knows of.
 

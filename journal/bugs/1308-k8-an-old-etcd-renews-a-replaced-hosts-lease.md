@@ -1,0 +1,33 @@
+# K8: An old etcd renews the lease of a replaced host without a pool
+
+Known since [the lease](../419-the-lease.md). Its other half, the clients that stay connected, is [X23](1023-x23-a-replaced-host-answers-its-client.md).
+
+## How it showed
+
+A host without a pool is taken over, and etcd then has a cold start on disks from before that. The replaced machine serves old pages. In the simulator it did so after reconnecting, restarting or rebooting, although its successor reached etcd a second later.
+
+## Cause
+
+Such a host has nobody to hear in a roll call, so whichever daemon reached etcd first got a lease.
+
+## Fix
+
+The successor gets 5 s to speak up.
+
+- A running daemon whose lease has lapsed writes its root in the new era, which stops any daemon with an earlier epoch. The root counts only after it has stood for that time. A daemon that still holds its lease need not wait, since no successor can have served.
+- A start waits as long before it takes an epoch, as for [K6](1306-k6-a-replaced-clone-takes-the-host-back.md).
+- A successor that is still waiting out the lease [begins again](1021-x21-a-start-ignores-a-restore.md).
+
+This is a fix in part. If the successor is down or cut off for those 5 s, nothing in reach shows the move. `--take-over` states that risk, and says to wipe the former disk.
+
+## Test
+
+`MoveThatEtcdForgets` in `lab/sim/run/live_rival_test.cc`. All six cases of `TheSuccessorHasTimeToSpeakUp` fail without the fix. `TheReplacedMachineWaitsWhileItsSuccessorIsCutOff` is expected to fail.
+
+## Cost
+
+After a cold start of etcd, the swap disks of a host without a pool wait 5 s longer, if its lease has lapsed or it has rebooted.
+
+## What failed
+
+On paper: an order after each cold start would close the rest. But a single machine that runs etcd and a host would then need one at every reboot.

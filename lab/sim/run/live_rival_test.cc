@@ -1,0 +1,139 @@
+// A replaced machine comes back, and only its successor's daemon can tell that it was replaced.
+#include <gmock/gmock.h>
+
+#include "sim/run/test_known_bug.h"
+#include "sim/run/test_rivals.h"
+
+namespace tierswap::sim {
+namespace {
+
+void expect_only_the_second_to_serve(Rivals& run) {
+  ASSERT_FALSE(run.world.run_until([&] { return run.first.takes_new_clients(); }, 80s))
+      << "the replaced machine serves";
+  EXPECT_TRUE(run.first.computer.process.halted());
+  EXPECT_EQ(run.second.read_as_new_client(), 2);
+  EXPECT_TRUE(run.second.write(2));
+}
+
+struct Clones : Rivals {
+  explicit Clones(uint32_t pool_nodes) : Rivals(pool_nodes) {
+    first.lose_power();
+    second.boot_as_clone(2);
+    second.start();
+    EXPECT_TRUE(second.comes_up() && second.write(2));
+    world.run_for(2s);
+  }
+};
+
+TEST(ReplacedClone, IsRefusedAfterEachRebootAndRestart) {
+  for (const uint32_t pool_nodes : {0, 3}) {
+    Clones run(pool_nodes);
+    for (const uint64_t boot : {3, 3, 4, 5}) {
+      run.first.boot_as_clone(boot);
+      if (boot == 5) run.first.computer.disk.restore({});
+      run.first.start();
+      ASSERT_NO_FATAL_FAILURE(expect_only_the_second_to_serve(run));
+      EXPECT_THAT(*run.first.computer.process.halted(), testing::HasSubstr("--take-over"));
+    }
+    run.first.start(/*takes_over=*/true);
+    EXPECT_TRUE(run.first.comes_up());
+  }
+}
+
+TEST(ReplacedClone, IsRefusedThoughItsFirstStartWasCutShort) {
+  Clones run(3);
+  run.second.computer.process.pause();
+  run.first.boot_as_clone(3);
+  for (int starts = 0; starts < 2; ++starts) {
+    run.first.start();
+    run.world.run_for(1s);
+  }
+  run.second.computer.process.resume();
+  expect_only_the_second_to_serve(run);
+}
+
+TEST(ReplacedClone, IsRefusedWhileItsSuccessorIsDown) {
+  expect_known_bug("K6", "the replaced machine serves", [] {
+    Clones run(3);
+    run.second.kill();
+    run.first.boot_as_clone(3);
+    run.first.start();
+    EXPECT_FALSE(run.first.comes_up()) << "the replaced machine serves";
+  });
+}
+
+enum class Return : uint8_t { reconnects, restarts, reboots };
+
+// The host has no pool, and etcd comes back on disks from before the move.
+struct ForgottenMove : Rivals {
+  ForgottenMove(Return how, Duration outage) : Rivals(0) {
+    first.computer.etcd.cut_off = true;
+    second.start(/*takes_over=*/true);
+    EXPECT_TRUE(second.comes_up() && second.write(2));
+    second.computer.etcd.cut_off = true;
+    world.run_for(outage);
+    world.etcd.keys = backup;
+    world.etcd.begin_era(EraCause::cold_start);
+    first.computer.etcd.cut_off = false;
+    if (how == Return::reboots) first.lose_power();
+    if (how != Return::reconnects) first.start();
+  }
+};
+
+TEST(MoveThatEtcdForgets, TheSuccessorHasTimeToSpeakUp) {
+  for (const Return how : {Return::reconnects, Return::restarts, Return::reboots}) {
+    for (const Duration outage : {1s, 60s}) {
+      SCOPED_TRACE(std::to_underlying(how));
+      ForgottenMove run(how, outage);
+      run.world.loop.at(run.world.now() + 1s, [&] { run.second.computer.etcd.cut_off = false; });
+      expect_only_the_second_to_serve(run);
+    }
+  }
+}
+
+TEST(MoveThatEtcdForgets, ASuccessorThatStillWaitsDoesSoAgain) {
+  Rivals run(0);
+  run.first.computer.etcd.cut_off = true;
+  run.second.start(/*takes_over=*/true);
+  run.world.run_for(20s);
+  run.world.etcd.keys = run.backup;
+  run.world.etcd.begin_era(EraCause::cold_start);
+  run.split_off({&run.second.computer});
+  run.world.run_for(10s);
+  run.split_off({&run.first.computer});
+  ASSERT_TRUE(run.second.comes_up() && run.second.write(2));
+  EXPECT_FALSE(run.first.takes_new_clients());
+}
+
+TEST(MoveThatEtcdForgets, AHostThatNeverMovedNeedsNoOrder) {
+  for (const Duration outage : {0s, 60s}) {
+    Rivals run(0);
+    run.world.etcd.down = true;
+    run.world.run_for(outage);
+    run.world.etcd.begin_era(EraCause::cold_start);
+    run.world.etcd.down = false;
+    run.world.run_for(outage == 0s ? 1s : 10s);
+    EXPECT_EQ(run.first.read_as_new_client(), 1);
+    EXPECT_TRUE(run.first.write(2));
+  }
+}
+
+TEST(MoveThatEtcdForgets, TheReplacedMachineWaitsWhileItsSuccessorIsCutOff) {
+  expect_known_bug("K8", "the replaced machine serves", [] {
+    ForgottenMove run(Return::reconnects, 1s);
+    run.world.run_for(60s);
+    EXPECT_NE(run.first.read_as_new_client(), 1) << "the replaced machine serves";
+  });
+}
+
+// A daemon registers its address only if this names its own machine.
+TEST(MovedHost, ItsRecordNamesTheNewMachine) {
+  Rivals run(3);
+  run.first.kill();
+  run.second.start(/*takes_over=*/true);
+  ASSERT_TRUE(run.second.comes_up());
+  EXPECT_EQ(counter_in(*run.world.run(run.cluster.registry.disk("host/0"))).machine, MachineId{2});
+}
+
+}  // namespace
+}  // namespace tierswap::sim

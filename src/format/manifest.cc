@@ -1,9 +1,12 @@
 #include "format/manifest.h"
 
+#include <fmt/format.h>
 #include <openssl/crypto.h>
 
 #include <algorithm>
 
+#include "base/limits.h"
+#include "base/size.h"
 #include "format/plain.h"
 #include "format/record.h"
 #include "format/serial.h"
@@ -40,11 +43,27 @@ std::optional<pb::Manifest> open_manifest(ByteView host_secret, OwnerId owner,
   return manifest;
 }
 
-bool shows_removed(const pb::Manifest& manifest, const pb::VmSpec& vm) {
+Result<> check_size(const pb::VmSpec& vm) {
+  if (vm.size_bytes() > 0 && vm.size_bytes() % kPageSize == 0 && vm.size_bytes() <= kMaxVmBytes)
+    return {};
+  return fail(Code::invalid, fmt::format("the size must be a multiple of 4 KiB, from 4 KiB to {}",
+                                         format_size(kMaxVmBytes)));
+}
+
+Result<> check_quota(const pb::VmSpec& vm) {
+  if (vm.quota_bytes() >= kPageSize && vm.quota_bytes() <= kMaxVmBytes) return {};
+  return fail(Code::invalid,
+              fmt::format("the quota must be from 4 KiB to {}", format_size(kMaxVmBytes)));
+}
+
+bool lists(const pb::Manifest& manifest, const pb::VmSpec& vm) {
   const auto is_it = [&](const pb::VmSpec& it) { return it.id() == vm.id() && !it.is_removed(); };
+  return std::ranges::any_of(manifest.vms(), is_it);
+}
+
+bool shows_removed(const pb::Manifest& manifest, const pb::VmSpec& vm) {
   return manifest.has_last_admission() &&
-         decode(vm.admission()) <= decode(manifest.last_admission()) &&
-         std::ranges::none_of(manifest.vms(), is_it);
+         decode(vm.admission()) <= decode(manifest.last_admission()) && !lists(manifest, vm);
 }
 
 void merge_vms(const pb::Manifest& manifest, std::vector<pb::VmSpec>& listed) {
@@ -58,11 +77,17 @@ void merge_vms(const pb::Manifest& manifest, std::vector<pb::VmSpec>& listed) {
       listed.emplace_back(vm).set_is_removed(vm.is_removed() || is_replaced);
       continue;
     }
-    if (vm.is_memory()) known->set_is_memory(true);
-    if (decode(vm.quota_change()) <= decode(known->quota_change())) continue;
-    known->set_quota_bytes(vm.quota_bytes());
-    known->set_swap_rate_bytes(vm.swap_rate_bytes());
-    *known->mutable_quota_change() = vm.quota_change();
+    if (vm.is_removed()) {
+      known->set_is_removed(true);
+      continue;
+    }
+    const pb::VmSpec in_etcd = std::exchange(*known, vm);
+    known->set_is_removed(in_etcd.is_removed());
+    if (in_etcd.is_memory()) known->set_is_memory(true);
+    if (decode(in_etcd.quota_change()) <= decode(vm.quota_change())) continue;
+    known->set_quota_bytes(in_etcd.quota_bytes());
+    known->set_swap_rate_bytes(in_etcd.swap_rate_bytes());
+    *known->mutable_quota_change() = in_etcd.quota_change();
   }
 }
 

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "base/result.h"
 #include "base/units.h"
 #include "format/messages.pb.h"
 
@@ -28,8 +29,14 @@ pb::SealedManifest seal_manifest(ByteView host_secret, OwnerId owner, Serial num
 std::optional<pb::Manifest> open_manifest(ByteView host_secret, OwnerId owner,
                                           const pb::SealedManifest& sealed);
 
+// Whether a host could admit a VM of this size and quota.
+Result<> check_size(const pb::VmSpec& vm);
+Result<> check_quota(const pb::VmSpec& vm);
+
+bool lists(const pb::Manifest& manifest, const pb::VmSpec& vm);  // As one that is not removed.
 bool shows_removed(const pb::Manifest& manifest, const pb::VmSpec& vm);
-// Adds the manifest's VMs to those that etcd lists, and gives each the later of its two quotas.
+// Adds the manifest's VMs to those that etcd lists. etcd's records bear no tag, so where both have
+// a VM, etcd can only show that it was removed, became memory or got a later quota.
 void merge_vms(const pb::Manifest& manifest, std::vector<pb::VmSpec>& listed);
 
 }  // namespace tierswap

@@ -30,6 +30,9 @@ class DropList {
     return more == 0 || open == 0 || open + more <= tuning::kMaxOpenDrops;
   }
   auto those_that_fit() const { return drops_ | std::views::take(tuning::kMaxOpenDrops); }
+  auto those_after(uint64_t number) const {
+    return drops_ | std::views::drop(std::max(number, settled_) - settled_);
+  }
   uint64_t last_that_fits() const { return settled_ + those_that_fit().size(); }
   // The number of the last committed drop of any of these pages, or 0 if all are settled.
   uint64_t last_of(VmId vm, PageRange pages) const;

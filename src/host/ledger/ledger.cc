@@ -195,6 +195,19 @@ Task<bool> Ledger::record_in_pool(Time deadline) {
   co_return witnessed_head_ >= head;
 }
 
+uint64_t Ledger::free_to_await(const VmState& vm, uint64_t pages) const {
+  const auto open = index_.drops().those_after(counted_drops_);
+  uint64_t charged = vm.used_pages() + vm.incoming_pages;
+  if (!vm.is_swap_disk() || charged + open.size() <= pages) return 0;
+  for (uint64_t number = index_.drops().committed(); const auto& drop : std::views::reverse(open)) {
+    const bool is_free =
+        drop.page.vm == vm.id() && !vm.table.get(drop.page.page).location.is_stored();
+    if (is_free && ++charged > pages) return number;
+    --number;
+  }
+  return 0;
+}
+
 Task<bool> Ledger::publish(Time deadline) {
   awaited_catalog_ = catalogs_.update();
   review_root();

@@ -53,6 +53,11 @@ class Ledger {
   // The same, but only etcd will do, and one failure ends it.
   Task<bool> record_in_registry();
 
+  // A disk that comes back undoes a free whose drop does not count yet, so its page stays charged
+  // until then. Returns the drop that record() must wait for before the VM may be taken to hold no
+  // more than `pages`, or 0.
+  uint64_t free_to_await(const VmState& vm, uint64_t pages) const;
+
   // ---- Catalogs ----
 
   CatalogMaker& catalogs() { return catalogs_; }

@@ -29,6 +29,20 @@ std::string size_of_current(const auto& segments) {
   return format_size(pages * kPageSize);
 }
 
+// What only etcd says of a VM must be what an admission could have written, under that name.
+Task<Result<>> check_record(Registry registry, const pb::Manifest& manifest, const pb::VmSpec& vm) {
+  Result<> valid = check_size(vm);
+  if (valid) valid = check_quota(vm);
+  if (valid && !lists(manifest, vm)) {
+    const Result<pb::VmSpec> named = co_await registry.find_vm(vm.name());
+    if (!named && !failed_with(named, Code::not_found)) co_return fail(named);
+    if (!named || named->id() != vm.id()) valid = fail(Code::corrupt, "its key has another name");
+  }
+  if (valid) co_return {};
+  co_return fail(Code::corrupt, fmt::format("its record of VM {} is damaged ({})", vm.name(),
+                                            valid.error().message));
+}
+
 }  // namespace
 
 std::string size_of_pages(const pb::Catalog& catalog) {
@@ -43,6 +57,11 @@ Task<Result<std::vector<pb::VmSpec>>> find_vms(Registry registry, OwnerId owner,
   if (!vms) co_return vms;
   const size_t listed = vms->size();
   merge_vms(manifest, *vms);
+  for (const pb::VmSpec& vm : std::span(*vms).first(listed)) {
+    if (vm.is_removed() || shows_removed(manifest, vm)) continue;
+    if (const auto valid = co_await check_record(registry, manifest, vm); !valid)
+      co_return fail(valid);
+  }
   if (vms->size() == listed) co_return vms;
   const auto removed = co_await registry.tombstones(owner);
   if (!removed) co_return fail(removed);

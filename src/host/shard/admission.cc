@@ -296,9 +296,14 @@ Task<Result<>> Admission::set_quota_now(std::string name, uint64_t quota_bytes,
 // reported yet, and would raise the quota to hold them.
 Task<Result<>> Admission::fits_after_recovery(const VmState& vm, uint64_t quota_bytes) {
   const Time deadline = loop_.now() + tuning::kManifestUnreachableTimeout;
-  while (fits(vm, quota_bytes) &&
-         ledger_.catalogs().listed_pages(vm.id()) * kPageSize > quota_bytes) {
-    if (co_await ledger_.publish_on_two(deadline)) continue;
+  while (fits(vm, quota_bytes)) {
+    if (const uint64_t drop = ledger_.free_to_await(vm, quota_bytes / kPageSize)) {
+      if (co_await ledger_.record(deadline, drop)) continue;
+    } else if (ledger_.catalogs().listed_pages(vm.id()) * kPageSize > quota_bytes) {
+      if (co_await ledger_.publish_on_two(deadline)) continue;
+    } else {
+      break;
+    }
     co_return fail(Code::no_space,
                    fmt::format("the pool may still hold more than {} of VM {}, and cannot be "
                                "reached; try again when it is back",
@@ -319,20 +324,12 @@ Result<> Admission::validate(const pb::VmSpec& spec) const {
         Code::no_space,
         fmt::format("this host can list no more than its {} VMs; use another host", vms_.size()));
   }
-  if (spec.size_bytes() == 0 || spec.size_bytes() % kPageSize != 0 ||
-      spec.size_bytes() > kMaxVmBytes) {
-    return fail(Code::invalid, fmt::format("the size must be a multiple of 4 KiB, from 4 KiB to {}",
-                                           format_size(kMaxVmBytes)));
-  }
-  return {};
+  return check_size(spec);
 }
 
 // Reserves memory, journal room and pool space for a new VM, or for a VM's new quota.
 Task<Result<>> Admission::reserve(pb::VmSpec spec) {
-  if (spec.quota_bytes() < kPageSize || spec.quota_bytes() > kMaxVmBytes) {
-    co_return fail(Code::invalid,
-                   fmt::format("the quota must be from 4 KiB to {}", format_size(kMaxVmBytes)));
-  }
+  if (const auto valid = check_quota(spec); !valid) co_return valid;
   const VmState* present = index_.find(VmId{spec.id()});
   if (present && spec.quota_bytes() <= present->spec.quota_bytes()) co_return {};
   const auto refuse = [&](const std::string& why) {

@@ -1,6 +1,7 @@
 #include "host/store/page_writer.h"
 
 #include "base/rare_path.h"
+#include "host/ledger/tuning.h"
 #include "host/store/tuning.h"
 
 namespace tierswap {
@@ -8,6 +9,14 @@ namespace {
 
 bool exceeds_quota(const VmState& vm, PageNo page) {
   return !vm.table.get(page).location.is_stored() && !vm.table.is_busy(page) && vm.at_quota();
+}
+
+// How many pages the VM may hold before it stores these.
+uint64_t quota_beside(const VmState& vm, std::span<const SealedPage> pages) {
+  const uint64_t quota = vm.spec.quota_bytes() / kPageSize;
+  const uint64_t added = std::ranges::count_if(
+      pages, [&](const SealedPage& one) { return !vm.table.get(one.page).location.is_stored(); });
+  return added == 0 ? UINT64_MAX : quota - std::min(quota, added);
 }
 
 std::unexpected<Error> over_quota() {
@@ -68,21 +77,30 @@ Task<Result<size_t>> PageWriter::store(VmState& vm, std::span<const SealedPage> 
   // That refusal needs no other node.
   if (needs_recording && exceeds_quota(vm, pages[0].page)) co_return over_quota();
   size_t stored = 0;
-  for (bool has_queued = false;; has_queued = true) {
+  for (bool has_queued = false;;) {
     const auto cleared = co_await await_changeable(vm, ranges, timeout, needs_recording);
     if (!cleared) co_return fail(cleared);
     if (wanted && !wanted()) co_return fail(Code::cancelled);
     if (exceeds_quota(vm, pages[0].page)) co_return over_quota();
+    if (const uint64_t drop =
+            needs_recording ? ledger_.free_to_await(vm, quota_beside(vm, pages)) : 0) {
+      if (!co_await ledger_.record(loop_.now() + tuning::kRecordRetryDelay, drop) &&
+          !co_await ledger_.await_reach(timeout, {.drops = 1}))
+        co_return pool_is_away();
+      continue;
+    }
     // A new write must queue behind waiting ones, or it could starve them.
     if (has_queued || !local_.has_waiting_writers()) stored = append(vm, pages);
     if (stored > 0) break;
     if (!co_await local_.wait_for_room(vm.id(), timeout)) {
       co_return fail(Code::no_space, "every reachable tier is full");
     }
+    has_queued = true;
   }
   if (needs_recording) {
     for (const PageRange page : std::span(ranges).first(stored)) unrecorded_.add(vm.id(), page);
     co_await unrecorded_.await_recorded(vm.id(), ranges[stored - 1]);
+    if (stored > 1) co_await await_drops(vm.id(), std::span(ranges).first(stored - 1));
   } else {
     if (!wanted) index_writer_.count_swap_out(vm);
     co_await index_writer_.durable();

@@ -1,0 +1,56 @@
+// A host loses its disk, and its VM's record in etcd has a bad bit.
+#include <gmock/gmock.h>
+
+#include "sim/run/test_rivals.h"
+
+namespace tierswap::sim {
+namespace {
+
+const std::string kKey = std::string("vms/") + Rival::kVm;
+
+void lose_disk_and_flip(Rivals& run, size_t byte) {
+  run.first.lose_power();
+  run.first.computer.disk.restore({});
+  run.world.etcd.keys.at(kKey).at(byte) ^= 1;
+  run.first.start();
+}
+
+std::string specs_of(const Rival& host) {
+  std::string specs;
+  const pb::ShardStatus status = host.shard->status();
+  for (const pb::VmStatus& vm : status.vms()) specs += vm.spec().DebugString();
+  return specs;
+}
+
+TEST(DamagedVmRecord, TheManifestPutsRightEachByteThatStillParses) {
+  const size_t bytes = Rivals(3).world.etcd.keys.at(kKey).size();
+  for (size_t byte = 0; byte < bytes; ++byte) {
+    Rivals run(3);
+    const std::string before = specs_of(run.first);
+    lose_disk_and_flip(run, byte);
+    SCOPED_TRACE(run.world.etcd.keys.at(kKey));
+    const bool parses = run.world.run(run.cluster.registry.find_vm(Rival::kVm)).has_value();
+    ASSERT_EQ(run.world.run_until([&] { return run.first.serves(); }, 5s), parses);
+    if (parses) EXPECT_EQ(specs_of(run.first), before);
+  }
+}
+
+TEST(DamagedVmRecord, WithoutAManifestTheHostWaitsForAGoodOne) {
+  for (const std::string field :
+       {R"("name":"disk)", R"("size_bytes":"4096)", R"("quota_bytes":"409)"}) {
+    SCOPED_TRACE(field);
+    Rivals run(0);
+    const std::string before = specs_of(run.first);
+    const std::string record = run.world.etcd.keys.at(kKey);
+    ASSERT_THAT(record, testing::HasSubstr(field));
+    lose_disk_and_flip(run, record.find(field) + field.size() - 1);
+    ASSERT_FALSE(run.first.comes_up());
+    EXPECT_THAT(run.first.shard->status().waiting_for(), testing::HasSubstr("damaged"));
+    run.world.etcd.keys[kKey] = record;
+    ASSERT_TRUE(run.first.comes_up());
+    EXPECT_EQ(specs_of(run.first), before);
+  }
+}
+
+}  // namespace
+}  // namespace tierswap::sim

@@ -10,8 +10,9 @@ namespace {
 enum class End : uint8_t { kill, reboot };
 
 struct Interruption : RebootStory {
+  void end(End how) { how == End::kill ? host.kill() : reboot(); }
   // A step is a commit, or a write to etcd. False if the start needs fewer.
-  bool end_start_after(int steps, End end) {
+  bool end_start_after(int steps, End how) {
     steps_left = steps;
     host.computer.etcd.on_change = [this](const std::string&) { --steps_left; };
     start(host);
@@ -21,7 +22,7 @@ struct Interruption : RebootStory {
       return steps_left <= 0 || host.serves();
     })) << waiting_for();
     host.computer.etcd.on_change = {};
-    end == End::kill ? host.kill() : reboot();
+    end(how);
     return steps_left <= 0;
   }
 
@@ -106,7 +107,9 @@ TEST_P(InterruptedStart, StillFindsThePagesThatWereMoved) {
 TEST_P(InterruptedStart, TakesNoOrderThatWouldSkipTheCatchUp) {
   Interruption story;
   story.miss_a_compaction();
-  ASSERT_TRUE(story.end_start_after(2, GetParam()));
+  story.start(story.host);
+  ASSERT_TRUE(story.world.run_until([&] { return story.waiting_for().contains("the lease of"); }));
+  story.end(GetParam());
   story.world.etcd.down = true;
   ASSERT_FALSE(story.comes_up());
   EXPECT_FALSE(story.host.daemon->override_start(pb::TRUST_DISK));

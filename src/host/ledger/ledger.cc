@@ -28,8 +28,9 @@ Ledger::Ledger(Machine machine, LedgerOwner owner, PoolLinks& links, Index& inde
       witnesses_(loop_, links,
                  {.wanted = wanted_,
                   .manifest = sealed_manifest_,
-                  .head = [this]() -> const pb::SealedHead& {
+                  .head = [this](PoolNodeId node) -> const pb::SealedHead& {
                     update_head();
+                    sent_to_nodes_[node].note(head_);
                     return sealed_head_;
                   },
                   .catalog_for =
@@ -90,15 +91,17 @@ void Ledger::want(uint64_t LedgerMarks::* mark, uint64_t number) {
 // A restart serves before it has heard everybody, so it looks at each head before it replaces that.
 bool Ledger::admits(PoolNodeId node, const pb::LedgerCopy& copy) {
   const Result<pb::LedgerHead> head = open_copy(machine_.signer, owner_, node, copy);
-  const auto is_lost = std::bind_front(&Ledger::is_from_lost_future, this);
-  const bool is_disk_old =
-      head && (is_lost(*head) || std::ranges::any_of(open_root_heads(owner_, copy), is_lost));
+  const auto is_lost =
+      std::bind_front(&Ledger::is_from_lost_future, this, std::cref(sent_to_root_));
+  const bool is_disk_old = head && (is_from_lost_future(sent_to_nodes_[node], *head) ||
+                                    std::ranges::any_of(open_root_heads(owner_, copy), is_lost));
   if (is_disk_old) on_superseded_(true);
   return head && !is_disk_old;
 }
 
-bool Ledger::is_from_lost_future(const pb::LedgerHead& head) const {
-  return fork_from(head, index_.start_state(), index_writer_.counter()).has_value();
+bool Ledger::is_from_lost_future(const SentHeads& sent, const pb::LedgerHead& head) const {
+  return fork_from(head, index_.start_state(), index_writer_.counter()) ||
+         sent.disowns(head, epoch());
 }
 
 void Ledger::count_receipts() {

@@ -9,6 +9,7 @@
 #include "host/lease/lease.h"
 #include "host/ledger/catalog_maker.h"
 #include "host/ledger/root.h"
+#include "host/ledger/sent_heads.h"
 #include "host/ledger/witness_group.h"
 #include "io/deadline.h"
 
@@ -108,7 +109,7 @@ class Ledger {
   Serial floor() const;
   void want(uint64_t LedgerMarks::* mark, uint64_t number);
   bool admits(PoolNodeId node, const pb::LedgerCopy& copy);
-  bool is_from_lost_future(const pb::LedgerHead& head) const;
+  bool is_from_lost_future(const SentHeads& sent, const pb::LedgerHead& head) const;
   void count_receipts();
   void settle_drops(uint64_t catalog);
   Task<bool> await_catalog(const uint64_t& reached, Time deadline);
@@ -141,6 +142,8 @@ class Ledger {
   pb::LedgerHead head_;
   pb::SealedHead sealed_head_;
   pb::SealedManifest sealed_manifest_;
+  SentHeads sent_to_root_;
+  std::map<PoolNodeId, SentHeads> sent_to_nodes_;
 
   LedgerMarks wanted_;
   uint64_t awaited_head_ = 0;

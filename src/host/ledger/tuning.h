@@ -45,6 +45,8 @@ constexpr Duration kManifestUnreachableTimeout = 3s;
 
 // A disk remembers the ends of so many runs of its incarnation.
 constexpr int kRememberedRuns = 16;
+// A daemon reads a node's head again after each failure, so it has only one or two in doubt.
+constexpr size_t kRememberedHeads = 16;
 // No daemon is restarted this often in one incarnation. Two random first boots are this close once
 // in 2,000 times, and a host then gives up a disk that it could have kept.
 constexpr uint64_t kMaxBootsOfAnotherCopy = 1'000'000;

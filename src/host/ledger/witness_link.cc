@@ -119,7 +119,8 @@ Task<bool> WitnessLink::open() {
 // A catalog never travels without a head that names it.
 Task<> WitnessLink::send(Lane& lane, pb::LedgerRecord record) {
   const bool has_catalog = record.has_catalog();
-  if (has_catalog || marks_.head < source_.wanted.head) *record.mutable_head() = source_.head();
+  if (has_catalog || marks_.head < source_.wanted.head)
+    *record.mutable_head() = source_.head(link_->id());
   const Serial head = decode(record.head().number());
   const Serial manifest = decode(record.manifest().number());
   const CatalogCursor cursor = cursor_after(record.catalog());

@@ -26,7 +26,7 @@ class WitnessLink {
   struct Source {
     const LedgerMarks& wanted;
     const pb::SealedManifest& manifest;
-    std::function<const pb::SealedHead&()> head;
+    std::function<const pb::SealedHead&(PoolNodeId)> head;  // That is about to be sent there.
     std::function<pb::CatalogUpdate(CatalogCursor)> catalog_for;
     // Checks what the node had before this link wrote to it.
     std::function<bool(PoolNodeId, const pb::LedgerCopy&)> admits;

@@ -310,6 +310,8 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
     VmState* vm = index_.find(ref.vm);
     if (!test_bit(listed.current(), entry.location.slot()) || heir_.dropped.contains(entry.version))
       continue;
+    if (heir_.is_discarded && (std::to_underlying(entry.version) & kMemoryVersionBit) == 0)
+      continue;
     if (!vm) {
       if (!removed_vms_.contains(ref.vm)) ++unknown_pages_[ref.vm];
       continue;
@@ -321,7 +323,8 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
     const bool undoes_write = has_index_ && !has_moved && !own.location.is_lost() &&
                               vm->is_swap_disk() && !vm->is_being_removed && heir_.is_newest;
     if (undoes_write) on_undone_write_();
-    if (has_moved ? own != entry : undoes_write || (own.location.is_lost() && heir_.is_newest))
+    const bool is_found = own.location.is_lost() && (heir_.is_newest || heir_.is_discarded);
+    if (has_moved ? own != entry : undoes_write || is_found)
       index_writer_.set_entry(*vm, ref.page, entry);
   }
   co_return true;

@@ -15,7 +15,7 @@ struct Inheritance {
   pb::Catalog catalog;
   std::set<Version> dropped;  // The catalog may list these, although they are not current.
   bool is_newest = false;     // That is proved, or an operator has accepted it.
-  bool is_discarded = false;  // An operator has given up the pool pages.
+  bool is_discarded = false;  // An operator has given up the pages that no guest checks.
   // Only for a recovery.
   pb::Manifest manifest;
   std::vector<pb::VmSpec> vms;  // Removed ones included.

@@ -172,6 +172,7 @@ Task<Result<StartPlan>> Start::run() {
       co_await wait_at(verdict, *evidence);
       continue;
     }
+    if (awaits_stragglers(*evidence)) continue;
     if (check_secret_) {
       const Result<> right = co_await std::exchange(check_secret_, {})({});
       if (!right) co_return fail(right);
@@ -307,6 +308,12 @@ Task<> Start::take_epoch(StoredRoot stored, uint32_t above, bool is_new_host) {
   survey_.begin_again(epoch_);
 }
 
+// Rule 14: any node may have seen a root that an external etcd has forgotten.
+bool Start::awaits_stragglers(const Evidence& evidence) const {
+  return epoch_ && evidence.has_external_etcd && !evidence.is_late &&
+         std::ranges::any_of(evidence.members, [](const auto& member) { return !member.second; });
+}
+
 bool Start::has_lost_epoch(const Evidence& evidence) const {
   const auto has_later_fence = [this](const auto& member) {
     return member.second && member.second->fence > epoch_;
@@ -359,9 +366,18 @@ bool Start::settle_doubt(const Evidence& evidence, StartPlan& plan) {
       evidence.etcd && is_restored_since(evidence.etcd->record.roll_call(), era_);
   const bool has_segments = std::ranges::any_of(
       evidence.members, [](const auto& it) { return it.second && it.second->has_segments; });
+  const auto has_vm = [&](bool is_memory) {
+    return std::ranges::any_of(heir.vms, [=](const pb::VmSpec& vm) {
+      return vm.is_memory() == is_memory && !vm.is_removed();
+    });
+  };
+  const bool has_swap_disk = has_vm(/*is_memory=*/false);
+  // Without a swap disk, trust-catalog does the same.
+  const bool keeps_memory =
+      plan.verdict.guests_can_settle_doubt && has_swap_disk && has_vm(/*is_memory=*/true);
   heir.is_newest = wait_.take(pb::TRUST_CATALOG);
   heir.is_discarded = wait_.take(pb::DISCARD_PAGES);
-  if (heir.is_newest) return true;
+  if (heir.is_newest || (heir.is_discarded && keeps_memory)) return true;
   if (heir.is_discarded || (!has_segments && (!is_restored || heir.vms.empty()))) {
     heir.catalog.Clear();
     return true;
@@ -385,8 +401,12 @@ bool Start::settle_doubt(const Evidence& evidence, StartPlan& plan) {
                 fmt::format("All of its pages in the pool are deleted ({} by the newest list that "
                             "survives), and read as errors until they are written again.{}",
                             size, forgotten))};
-  const bool has_swap_disk = std::ranges::any_of(
-      heir.vms, [](const pb::VmSpec& vm) { return !vm.is_memory() && !vm.is_removed(); });
+  if (keeps_memory) {
+    orders[1].second =
+        "The pool pages of its swap disks are deleted, and read as errors until they are written "
+        "again. Guests with paged RAM keep theirs, since they check each page themselves." +
+        forgotten;
+  }
   if (doubt == Doubt::lost || doubt == Doubt::mixed || (doubt != Doubt::upgrade && has_swap_disk))
     std::swap(orders[0], orders[1]);
   offered_ = Obstacle::none;

@@ -37,6 +37,7 @@ class Start {
   Task<> wait_at(const Verdict& verdict, const Evidence& evidence);
   Task<> call_for_rival(StoredRoot stored);
   Task<> take_epoch(StoredRoot stored, uint32_t above, bool is_new_host);
+  bool awaits_stragglers(const Evidence& evidence) const;
   bool has_lost_epoch(const Evidence& evidence) const;
   Task<bool> inherit(const Evidence& evidence, StartPlan& plan);
   bool settle_doubt(const Evidence& evidence, StartPlan& plan);

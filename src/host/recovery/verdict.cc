@@ -203,6 +203,15 @@ Verdict::Doubt doubt_about_catalog(const Findings& found, bool is_restored) {
   return is_legacy(found.top) ? upgrade : none;
 }
 
+// A guest of release 0.1.0 learns its pages' versions only from a later daemon, and changes none
+// before that. So a catalog of such a daemon has no stale page that a guest would take. Only those
+// choose witnesses.
+bool can_guests_settle(Verdict::Doubt doubt, const Findings& found) {
+  const Epoch chosen_in{found.top.witness_set().epoch()};
+  return (doubt == Verdict::Doubt::restore || doubt == Verdict::Doubt::unannounced_restore) &&
+         chosen_in != Epoch{} && found.catalog.epoch >= chosen_in;
+}
+
 }  // namespace
 
 Verdict judge(const Evidence& evidence) {
@@ -302,6 +311,7 @@ Verdict judge(const Evidence& evidence) {
     }
     if (!has_doubt && distrusts_root && may_have_lost_a_pair(evidence, found))
       verdict.doubt = Verdict::Doubt::unannounced_restore;
+    verdict.guests_can_settle_doubt = can_guests_settle(verdict.doubt, found);
   }
   if (is_old) {
     if (is_restored && !has_pool) verdict.doubt = Verdict::Doubt::restore;

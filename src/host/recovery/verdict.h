@@ -68,13 +68,14 @@ struct Verdict {
   enum class Doubt : uint8_t { none, restore, unannounced_restore, lost, mixed, upgrade };
 
   Obstacle obstacle = Obstacle::none;
-  std::vector<PoolNodeId> awaited;  // With Obstacle::pool, as far as they are known.
-  Action action = Action::reboot;   // With an obstacle, by the evidence so far.
-  Doubt doubt = Doubt::none;        // For the last two actions.
-  bool outlasts_lease = false;      // A daemon on another machine may still have one.
-  bool may_have_rival = false;      // A successor, of which only its own daemon could tell.
-  bool is_mixed = false;            // See StartState.
-  uint32_t last_incarnation = 0;    // That anybody knows of.
+  std::vector<PoolNodeId> awaited;       // With Obstacle::pool, as far as they are known.
+  Action action = Action::reboot;        // With an obstacle, by the evidence so far.
+  Doubt doubt = Doubt::none;             // For the last two actions.
+  bool outlasts_lease = false;           // A daemon on another machine may still have one.
+  bool may_have_rival = false;           // A successor, of which only its own daemon could tell.
+  bool guests_can_settle_doubt = false;  // Paged ones can, for their own pages.
+  bool is_mixed = false;                 // See StartState.
+  uint32_t last_incarnation = 0;         // That anybody knows of.
 
   // What the first head of the new run says.
   CommitCounter last_change;

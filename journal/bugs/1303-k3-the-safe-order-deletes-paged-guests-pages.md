@@ -1,0 +1,27 @@
+# K3: The safe order after a restore deletes pages that their guests could check
+
+Known since [the orders after a restore](../489-a-restore-that-nobody-announces.md) were chosen.
+
+## How it showed
+
+A host loses its disk beside a restore of etcd. `trust-catalog` can then give a swap disk a stale page. `discard-pages` is safe, but deleted the pool pages of the host's paged guests too.
+
+## Cause
+
+The order applied to the whole catalog, although a paged guest takes no version but the one that it saved.
+
+## Fix
+
+After a restore, on a host with both kinds of VM, `discard-pages` deletes only the pages that were written to swap disks. Its stated cost says so. The catalog must be from a daemon with a ledger, since a guest of release 0.1.0 knows no versions until it has met one.
+
+This is a fix in part. The order is still needed, and a removed VM can still come back after it.
+
+A swap disk's pages stay in doubt. While the pool is away, etcd alone records that a pool copy was overwritten. If the restore takes that record and the disk is lost, each surviving machine holds the same bytes as if that write had never happened. Making such a write wait for two pool nodes would give a proof, but would leave writes unanswered whenever the pool fails.
+
+## Test
+
+`DoubtedPages.TheSafeOrderAfterARestoreKeepsThoseOfPagedGuests` fails without the fix. It also checks that a page which was written to a swap disk is given up.
+
+## Cost
+
+Such a recovery reads the summaries of its segments, as any other does, and may ask for a second order if some are damaged.

@@ -18,7 +18,7 @@ This is a fix in part. Damage to a longer last batch, or over its whole header, 
 
 ## Test
 
-`LoggedRecord.IsMissedAfterARebootWhicheverOfItsFieldsIsDamaged` fails without the fix. `IsNotSuspectedInWhatEarlierBootsHaveLeft` shows that plain reboots keep the id.
+`LoggedRecord.IsMissedAfterARebootWhicheverOfItsFieldsIsDamaged` fails without the fix. `IsNotSuspectedInWhatEarlierBootsHaveLeft` shows that plain reboots keep the id. `IsMissedAfterARebootIfItsWholeHeaderIsDamaged` is expected to fail.
 
 ## Cost
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "pool/manager/test_pool.h"
+#include "sim/run/test_known_bug.h"
 
 namespace tierswap {
 namespace {
@@ -150,6 +151,15 @@ TEST_F(LoggedRecord, IsMissedAfterARebootWhicheverOfItsFieldsIsDamaged) {
     pool.start(0);
     EXPECT_NE(owner.read_ledger(0).witness().disk(), disk) << byte;
   }
+}
+
+TEST_F(LoggedRecord, IsMissedAfterARebootIfItsWholeHeaderIsDamaged) {
+  sim::expect_known_bug("N1532", "now.disk", [this] {
+    const uint64_t last = send_to_the_log_alone();
+    node.lose_power();
+    for (uint64_t byte = 0; byte < 24; ++byte) node.disk.flip_bit(last + byte);
+    expect_other_ids_after_a_start();
+  });
 }
 
 TEST_F(LoggedRecord, IsNotSuspectedInWhatEarlierBootsHaveLeft) {

@@ -12,7 +12,7 @@ Those of X21. One more look at the era after the lease's wait would have missed 
 
 ## Test
 
-`NewEraDuringAStart.ARestoreNeedsAnOrder` with "two pool nodes", and `RestoreDuringAStart.NeedsAnOrderUntilTheFirstRootIsWritten`. Both fail without the fix.
+`NewEraDuringAStart.ARestoreNeedsAnOrder` with "two pool nodes", and `RestoreDuringAStart.NeedsAnOrderUntilTheFirstRootIsWritten`. On processes, `tests/recovery/late_restore_test.py`. All fail without the fix.
 
 ## Cost
 

@@ -204,6 +204,25 @@ TEST_P(NewEraDuringAStart, AColdStartNeedsNone) {
   story.expect_every_page();
 }
 
+// The pool falls silent in each wait, so that the new era finds the recovery half done.
+TEST(NewEraDuringARecovery, CostsNoPoolPage) {
+  for (const char* wait : {"the lease of", "to list its pages", "two pool nodes"}) {
+    SCOPED_TRACE(wait);
+    Interruption story;
+    story.reboot();  // The first boot has no id.
+    ASSERT_TRUE(story.comes_up());
+    story.reboot_onto({});
+    story.note_other_host_disk();
+    story.start(story.host);
+    ASSERT_TRUE(story.world.run_until([&] { return story.waiting_for().contains(wait); }));
+    for (PoolActor& node : story.pool) node.computer.process.pause();
+    story.world.etcd.begin_era(EraCause::cold_start);
+    ASSERT_TRUE(story.world.run_until([&] { return story.waiting_for().contains("to answer"); }));
+    for (PoolActor& node : story.pool) node.computer.process.resume();
+    story.expect_every_page();
+  }
+}
+
 class RestoreDuringAStart : public testing::Test {
  protected:
   Interruption story;

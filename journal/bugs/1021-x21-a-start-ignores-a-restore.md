@@ -16,7 +16,7 @@ Until it has written its first root, a start writes none in another era. It read
 
 The second verdict had the gap of [X15](1015-x15-a-restart-skips-the-catch-up.md): the disk's counter was by then above every head, so a later backup that proved the disk old would only have led to an offer of `trust-disk`. A disk with an unfinished start is now old if the root has a later change.
 
-`ledger.pml` has the late announcement as `ERA=4`, and serves a stale page without `START_STAYS_IN_ITS_ERA`.
+`ledger.pml` has the late announcement as `ERA=4`, and serves a stale page without `START_STAYS_IN_ITS_ERA`. Applied to every kind of era, that rule hid the need for `FENCE_ON_TWO` in its instance. So the other instances still let a start go on, and search all that they did before.
 
 ## Test
 

@@ -515,7 +515,8 @@ end:
   /* The same nodes in their present boots, or the last four that have not left. */
   STEP(MAY_PROPOSE, propose(me.set.nodes))
   STEP(MAY_PROPOSE, propose(ALL & ~left & ~(NODES > 4 && left == 0)))
-  STEP(IS_RECORDING && me.era != era && OBEYS(START_STAYS_IN_ITS_ERA, me.phase == serving) &&
+  /* Unless the announcement is late, the other rules must hold without this one. */
+  STEP(IS_RECORDING && me.era != era && OBEYS(START_STAYS_IN_ITS_ERA, ERA != 4 || me.phase == serving) &&
        (IS_MAJORITY(ACCEPTING & ~(me.boots ^ rebooted)) ||
        (NODES > 0 && (ACCEPTING | left) == ALL && SIZE(me.set.nodes & (left | (me.set.disks ^ emptied))) < 2)),
        me.era = era)

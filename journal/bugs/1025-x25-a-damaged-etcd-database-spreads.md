@@ -1,0 +1,27 @@
+# X25: One member's damaged database is believed and copied
+
+Found by an independent tester (a model) of etcd's members.
+
+## How it showed
+
+One bit of a key flipped in one member's database. The other two rebooted in turn, and each replaced its good database with that one. etcd then confirmed a host's old disk, which served a stale page.
+
+## Cause
+
+bbolt has no checksums on its data, and nothing else checked it.
+
+## Fix
+
+A member keeps a checksum of its keys, and checks what is newer than that against its log; see [entry 1570](../1570-checking-an-etcd-database.md). It does so at each start, on each copy before it installs it, and periodically while it runs. A running member also compares its keys with the others', and stops if a majority agrees against it. A copy from a quorum is compared in the same way.
+
+## Test
+
+`damaged_disk_test.OneOfThree` damages a stopped member, a running one, and one whose damage only the others can see. Each of those tests fails on 0.2.0. `EtcdDisk.NoBadBitInTheDatabaseChangesItsKeysUnnoticed` flips a bit of each byte of a database that etcd wrote. The tester's script passes with and without a pool.
+
+## Cost
+
+See [entry 1570](../1570-checking-an-etcd-database.md) for the figures. A database that goes bad in service can answer from the damage until the next check, 10 to 60 s later. If the only two running members differ and neither can fault its own disk, the third waits.
+
+## What failed
+
+The first version took a database that was older than its checksum for usable. The test of every byte found a bit that hid all buckets and passed that way. Now only a bad meta page excuses an older database.

@@ -25,3 +25,5 @@ A member that starts late copies a disk, so it needs a quorum or an answer from 
 ## What failed
 
 On paper: asking the others once at the start. A lagging member that comes up a moment later would still get the empty one's vote.
+
+The first version deleted the file before it wrote the marker. A founder that was killed in between then waited for a member that had never started. `kill_points_test`, which kills a member at each sync in turn, found that.

@@ -131,7 +131,8 @@ class DiskPreparation {
     const bool is_denied = is_current() && loop_.run(has_lost_its_id(peers_, follower_.owner()));
     if (is_current()) {
       if (Result<> accepted = accept_disk(member_, disk_); !accepted) return accepted;
-      if (!is_denied && !loop_.run(is_of_former_history(peers_, disk_.log))) return {};
+      if (!is_denied && !loop_.run(is_of_former_history(peers_, disk_.log)))
+        return has_history(disk_.log) ? Result<>() : use_up_first_start();
     }
 
     // The marker would not outlast a reboot.
@@ -185,12 +186,11 @@ class DiskPreparation {
     return written;
   }
 
-  // After a crash between any two of these steps, the member founds again or catches up.
+  // The file goes last. With neither it nor a marker, the member would wait for all the others.
   Result<> found() {
-    Result<> done = first_log_.install();
-    if (done) done = use_up_first_start();
-    if (done) confirm_new_disk();
-    return done;
+    if (Result<> installed = first_log_.install(); !installed) return installed;
+    confirm_new_disk();
+    return use_up_first_start();
   }
 
   Result<> use_up_first_start() const {

@@ -8,7 +8,6 @@
 
 #include "base/deferred.h"
 #include "host/pager/endpoint_fixture_test.h"
-#include "sim/run/test_known_bug.h"
 
 namespace tierswap {
 namespace {
@@ -37,12 +36,14 @@ TEST_F(PinnedStore, OutlastsAnEviction) {
     });
     uffd_msg fault{};
     ASSERT_GT(::read(gate.get(), &fault, sizeof fault), 0);
-    push_out_all_below(1);
+    // Without its pin, the page would leave within a few laps.
+    for (int lap = 0; lap < 30 && in_daemon([&] { return endpoint_->is_resident(0); }); ++lap)
+      fill({1, kPages - 1}, 9000);
   }
   ASSERT_EQ(written.get(), ssize_t{sizeof(uint64_t)});
-  const uint64_t found = word(0);
-  sim::expect_known_bug("pinned stores", "the store is lost",
-                        [found] { EXPECT_EQ(found, 0) << "the store is lost"; });
+  EXPECT_EQ(uint64_t{word(0)}, 0) << "the store is lost";
+  push_out_all_below(1);
+  EXPECT_EQ(uint64_t{word(0)}, 0) << "the store is lost at the next eviction";
 }
 
 }  // namespace

@@ -77,6 +77,9 @@ class GuestMemory {
   [[nodiscard]] virtual bool protect(PageRange pages) = 0;    // False if the kernel could not.
   virtual void unprotect(PageRange pages) = 0;                // Wakes them.
   virtual void wake(PageRange pages) = 0;
+  // Those of the protected pages that may still change, because something pinned them earlier.
+  // Both lists are in order. A call can take milliseconds, however few the pages.
+  virtual std::vector<PageNo> pinned(std::span<const PageNo> /*pages*/) { return {}; }
   // A hole reads as zeros, and stays. It stops short at a page with a hardware memory error.
   virtual Bytes read(PageRange pages) const = 0;
   // Makes holes, and wakes nobody. It returns the pages that are still present, in order, because

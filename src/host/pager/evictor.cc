@@ -180,25 +180,33 @@ std::vector<PageNo> Evictor::untouched(std::span<const PageNo> pages, uint32_t m
   return idle;
 }
 
-// The slow half of an eviction, which runs on a worker. Each page is protected before it is read,
-// so its snapshot stays current until it is unprotected.
+// The slow half of an eviction, which runs on a worker. Each page is protected, and then found to
+// have no pin, before it is read. So its snapshot stays current until it is unprotected.
 void Evictor::take_snapshots(std::span<Victim> victims, std::span<const PageNo> idle,
                              uint32_t salt) const {
+  const auto victims_in = [&](PageRange run) {
+    return std::span(std::ranges::lower_bound(victims, run.first, {}, &Victim::page), run.count);
+  };
+  std::vector<PageNo> are_protected;
   for (const PageRange run : runs_of(idle)) {
-    const std::span in_run(std::ranges::lower_bound(victims, run.first, {}, &Victim::page),
-                           run.count);
-    if (!memory_.protect(run)) {
-      for (Victim& victim : in_run) victim.outcome = Victim::Outcome::failed;
-      continue;
+    const bool is_protected = memory_.protect(run);
+    for (Victim& victim : victims_in(run)) {
+      victim.outcome = Victim::Outcome::failed;
+      if (is_protected) are_protected.push_back(victim.page);
     }
+  }
+  const std::vector<PageNo> pinned = memory_.pinned(are_protected);
+  for (const PageRange run : runs_of(are_protected)) {
+    const std::span in_run = victims_in(run);
     for (uint32_t i = 0; i < run.count;) {
       const Bytes bytes = memory_.read({run.first + i, run.count - i});
       for (size_t at = 0; at < bytes.size(); at += kPageSize)
         take_snapshot(in_run[i++], ByteView(bytes).substr(at, kPageSize), salt);
       // An unreadable page stays where it is, so that the kernel tells its guest of the error.
-      if (i < run.count) in_run[i++].outcome = Victim::Outcome::failed;
+      ++i;
     }
   }
+  for (const PageNo page : pinned) victims_in({page, 1})[0].outcome = Victim::Outcome::failed;
 }
 
 void Evictor::take_snapshot(Victim& victim, ByteView bytes, uint32_t salt) const {

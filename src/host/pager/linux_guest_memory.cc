@@ -109,6 +109,11 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
   }
   if (!memory->huge_pages_.can_split())
     return fail(Code::unreachable, "the host daemon cannot make a pipe");
+  if (const Result<>& finds_pins = memory->pins_.support(); !finds_pins) {
+    if (failed_with(finds_pins, Code::unreachable)) return fail(finds_pins);
+    spdlog::warn("an eviction may lose what a debugger writes into the RAM of VM {}; {}", vm.name(),
+                 finds_pins.error().message);
+  }
   if (const Result<> whole = memory->huge_pages_.finish_collapse(); !whole) return fail(whole);
   const PagerState& noted = memory->state();
   ResidentLimits limits{noted.entitlement, noted.minimum, noted.maximum, noted.weight};

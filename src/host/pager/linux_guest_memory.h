@@ -19,6 +19,7 @@
 #include "host/pager/fault_thread.h"
 #include "host/pager/linux_huge_pages.h"
 #include "host/pager/pager.h"
+#include "host/pager/pin_finder.h"
 #include "io/guest_memory.h"
 #include "io/linux/watch.h"
 
@@ -59,6 +60,7 @@ class LinuxGuestMemory final : public GuestMemory {
   bool protect(PageRange pages) override;
   void unprotect(PageRange pages) override;
   void wake(PageRange pages) override { faults_.wake(pages); }
+  std::vector<PageNo> pinned(std::span<const PageNo> pages) override { return pins_.find(pages); }
   Bytes read(PageRange pages) const override;
   std::vector<PageNo> discard(PageRange pages) override;
   Result<uint32_t> pages_per_huge_page() const override;
@@ -145,6 +147,7 @@ class LinuxGuestMemory final : public GuestMemory {
   LinuxHugePages huge_pages_;
   // Held from finding that a range is in small pages until a hole in it keeps it so.
   std::mutex punching_;
+  PinFinder pins_{memory_, punching_};
   // For each range: it was small when last checked, and this pager has not collapsed it since.
   ZeroedArray<std::atomic<bool>> seems_small_;
   ResidentLimits limits_;  // A copy that the guest cannot change once it is admitted.

@@ -370,17 +370,26 @@ std::vector<PageNo> Streamer::discard_unwritten(const Piece& piece) const {
   return staying;
 }
 
-// On a worker. The others are zeros, and protected.
+// On a worker. The others are zeros, protected and without a pin.
 std::vector<PageNo> Streamer::find_written(std::span<const PageNo> open) const {
-  std::vector<PageNo> written;
-  for (const PageRange run : runs_of(open)) {
-    const Bytes bytes = memory_.protect(run) ? memory_.read(run) : Bytes();
-    for (uint32_t i = 0; i < run.count; ++i) {
-      const size_t at = i * kPageSize;
-      if (at >= bytes.size() || ByteView(bytes).substr(at, kPageSize) != zeros(1))
-        written.push_back(run.first + i);
+  std::vector<PageNo> blank;
+  const auto find_blank = [&](PageRange run) {
+    const Bytes bytes = memory_.read(run);
+    for (uint32_t i = 0; i < bytes.size() / kPageSize; ++i) {
+      if (ByteView(bytes).substr(i * kPageSize, kPageSize) == zeros(1))
+        blank.push_back(run.first + i);
     }
+  };
+  for (const PageRange run : runs_of(open)) {
+    if (memory_.protect(run)) find_blank(run);
   }
+  std::vector<PageNo> unpinned;
+  std::ranges::set_difference(blank, memory_.pinned(blank), std::back_inserter(unpinned));
+  // A pin may have been used, and then dropped, since the first read.
+  blank.clear();
+  for (const PageRange run : runs_of(unpinned)) find_blank(run);
+  std::vector<PageNo> written;
+  std::ranges::set_difference(open, blank, std::back_inserter(written));
   return written;
 }
 

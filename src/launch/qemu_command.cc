@@ -74,7 +74,7 @@ std::map<std::string, std::string> parse_properties(const std::string& text,
   for (const std::string& part : split_at_commas(text)) {
     if (const size_t equals = part.find('='); equals != std::string::npos) {
       properties[part.substr(0, equals)] = part.substr(equals + 1);
-    } else if (properties.empty()) {
+    } else if (properties.empty() && !implied.empty()) {
       properties[implied] = part;
     } else {
       properties[part] = "on";

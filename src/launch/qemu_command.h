@@ -82,7 +82,7 @@ class QemuCommand {
   std::vector<std::string> machine_values(const std::string& key) const;
   // Where the argument of each use of an option is. `name` has no dash.
   std::vector<size_t> arguments_of(std::string_view name) const;
-  // A first value without a key is given the key `implied`.
+  // A first value without a key is given the key `implied`. Any other is a switch that is on.
   std::vector<Properties> options(std::string_view name, const std::string& implied = {}) const;
   std::vector<std::string> values(std::string_view name, const std::string& implied,
                                   const std::string& key) const;

@@ -63,6 +63,12 @@ TEST(QemuCommand, RefusesABackEndThatItCannotFind) {
                    .check_pageable());
 }
 
+TEST(QemuCommand, RefusesLockedMemoryInEverySpelling) {
+  for (const char* locks : {"mem-lock=on", "mem-lock", "mem-lock,cpu-pm=on", "cpu-pm,mem-lock"})
+    EXPECT_FALSE(qemu({"-overcommit", locks}).check_pageable()) << locks;
+  EXPECT_TRUE(qemu({"-overcommit", "mem-lock=off"}).check_pageable());
+}
+
 TEST(QemuCommand, FindsTheGuestsName) {
   EXPECT_EQ(qemu({"-name", "guest=a,,b,debug-threads=on"}).guest_name(), "a,b");
   EXPECT_EQ(qemu({"-name", "web"}).guest_name(), "web");

@@ -4,15 +4,25 @@
 #include <fmt/core.h>
 #include <sys/socket.h>
 
-#include <fstream>
-
 #include "attach/copy_guard.h"
 #include "base/deferred.h"
 #include "host/daemon/tuning.h"
+#include "host/daemon/vm_sockets.h"
 #include "host/pager/hot_pages.h"
 #include "launch/qemu_command.h"
 
 namespace tierswap {
+namespace {
+
+// Only the daemon may read it. It is only a hint, so a failure does not matter.
+void leave_hot_pages(const std::string& socket, ByteView bitmap) {
+  const std::string path = hot_pages_path(socket);
+  ::unlink(path.c_str());
+  const Fd file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  std::ignore = ::write(file.get(), bitmap.data(), bitmap.size());
+}
+
+}  // namespace
 
 Result<std::unique_ptr<UnixListener>> listen_for_launches(LinuxLoop& loop,
                                                           const std::filesystem::path& folder,
@@ -63,7 +73,7 @@ Task<Result<launch::Vm>> LaunchServer::answer(const Fd& socket) {
   if (!request) co_return fail(request);
   if (request->size_bytes > kMaxVmBytes)
     co_return fail(Code::invalid, "a guest may have 8 TiB at most");
-  if (request->use == launch::Use::own_disk) co_return co_await note_own_disk(*request);
+  if (request->use == launch::Use::own_disk) co_return co_await note_own_disk(*request, *launcher);
   if (request->use == launch::Use::plugged_ram)
     co_return co_await provide_plugged_ram(*request, *launcher);
   SourceSearch source(loop_, network_, etcd_, config_.id, request->name, request->start);
@@ -113,9 +123,12 @@ Task<Result<launch::Vm>> LaunchServer::provide_ram(launch::Request request, Clie
   // A second guest is refused as it attaches, and must leave the first one's limits alone.
   if (!may_have_guest(*vm)) {
     ready = co_await settings_.apply(vm->spec(), start, *limits, ram_bytes);
-    const Bytes hot =
-        co_await source.hot_pages(std::min(limits->resident_bytes(), ram_bytes) / kPageSize);
-    std::ofstream(hot_pages_path(vm->sockets().memory()), std::ios::binary) << hot;
+    // Without a UUID, nothing shows that the source is this user's. A guest could tell the hot
+    // pages by which of its own stay resident.
+    Bytes hot;
+    if (!start.uuid().empty() || launcher.is_privileged())
+      hot = co_await source.hot_pages(std::min(limits->resident_bytes(), ram_bytes) / kPageSize);
+    leave_hot_pages(vm->sockets().memory(), hot);
   }
   if (ready && request.use == launch::Use::incoming_ram)
     ready = add_guard(vm->sockets().memory(), attach::CopyState::complete);
@@ -144,10 +157,20 @@ Task<Result<launch::Vm>> LaunchServer::provide_plugged_ram(launch::Request reque
   co_return launch::Vm{vm->sockets().memory(), request.size_bytes, limits->resident_bytes()};
 }
 
-// Its guest is about to boot with it, and holds it already.
-Task<Result<launch::Vm>> LaunchServer::note_own_disk(launch::Request request) {
+// Its guest is about to boot with it, and has locked it already. But a domain's XML may name one VM
+// and have another's socket.
+Task<Result<launch::Vm>> LaunchServer::note_own_disk(launch::Request request,
+                                                     ClientProcess launcher) {
   const Result<pb::VmStatus> lasting = co_await find(request.name);
   if (!lasting) co_return fail(lasting);
+  const bool has_pages = lasting->local_pages() + lasting->pool_pages() > 0;
+  Result<> holds = check_may_hold_disk(lasting->sockets(), launcher, has_pages);
+  if (holds && !may_have_guest(*lasting))
+    holds = fail(Code::conflict, "take the disk's XML from `tierswap vm show --libvirt`");
+  if (!holds) {
+    co_return fail(Code::conflict, fmt::format("this guest does not hold VM {}: {}", request.name,
+                                               holds.error().message));
+  }
   const Result<> ready =
       co_await settings_.apply(lasting->spec(), request.start, request.start.limits());
   if (!ready) co_return fail(ready);

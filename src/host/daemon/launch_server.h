@@ -31,7 +31,7 @@ class LaunchServer {
   Task<Result<launch::Vm>> provide_disk(launch::Request request, ClientProcess launcher,
                                         SourceSearch& source);
   Task<Result<launch::Vm>> provide_plugged_ram(launch::Request request, ClientProcess hypervisor);
-  Task<Result<launch::Vm>> note_own_disk(launch::Request request);
+  Task<Result<launch::Vm>> note_own_disk(launch::Request request, ClientProcess launcher);
   Task<Result<pb::VmStatus>> admit(TransientVms::Guest guest);
   Result<> add_guard(const std::string& socket, attach::CopyState state) const;
   Task<Result<pb::VmStatus>> find(std::string name);

@@ -130,6 +130,15 @@ std::optional<std::string> user_without_sockets(const pb::VmSockets& paths) {
   return loaded ? clients.describe_one() : doubt(loaded);
 }
 
+// QEMU cannot tell a removed disk from a daemon that restarts. It would wait for a day, and heed
+// neither its monitor's `quit` nor SIGTERM. It need not be connected, so no answer could tell it.
+Result<> stop_holder_of_disk(const pb::VmSockets& paths) {
+  DiskClients clients;
+  if (Result<> loaded = clients.load(clients_path(paths)); !loaded) return loaded;
+  const std::optional<ClientProcess> holder = clients.holder();
+  return holder ? holder->kill() : Result<>();
+}
+
 pb::VmSockets paths_with_stem(const fs::path& folder, const std::string& stem) {
   pb::VmSockets paths;
   paths.set_nbd(folder / (stem + ".nbd"));
@@ -182,6 +191,13 @@ void note_socket_folder(const HostConfig& config, const fs::path& config_file) {
   }
 }
 
+Result<> check_may_hold_disk(const pb::VmSockets& paths, const ClientProcess& process,
+                             bool has_pages) {
+  DiskClients clients;
+  if (Result<> loaded = clients.load(clients_path(paths)); !loaded) return loaded;
+  return clients.check_client(process, DiskClients::Role::hypervisor, has_pages);
+}
+
 void VmSockets::open(const VmBackends& vm) {
   const SwapSpace& space = vm.space();
   pb::VmSockets paths = socket_paths(config_.socket_folder(), space.spec());
@@ -219,6 +235,10 @@ void VmSockets::close(const std::string& vm) {
   if (!closed) return;
   const Entry& entry = closed.mapped();
   if (entry.front_ends) entry.front_ends->memory->stop_guest("its VM was removed");
+  if (const Result<> stopped = stop_holder_of_disk(entry.paths); !stopped) {
+    spdlog::error("the guest of the removed VM {} hangs until it is killed: {}", vm,
+                  stopped.error().message);
+  }
   ::unlink(clients_path(entry.paths).c_str());
   for (const std::string& file : locked_files(entry.paths)) ::unlink(file.c_str());
   ::unlink(attach::guard_path(entry.paths.nbd()).c_str());

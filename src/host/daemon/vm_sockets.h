@@ -24,6 +24,10 @@ Result<> check_socket_folder(const HostConfig& config, const std::filesystem::pa
 // Call it once the disk has been accepted.
 void note_socket_folder(const HostConfig& config, const std::filesystem::path& config_file);
 
+// Whether a VM's disk would admit this process as its hypervisor now. Any thread may call it.
+Result<> check_may_hold_disk(const pb::VmSockets& paths, const ClientProcess& process,
+                             bool has_pages);
+
 class VmSockets {
  public:
   // The most that one VM's clients can make the daemon hold.
@@ -35,7 +39,7 @@ class VmSockets {
       : loop_(loop), config_(config), guests_(guests) {}
 
   void open(const VmBackends& vm);
-  // Hangs up on the VM's clients, stops its memory guest and removes its files. May be repeated.
+  // Hangs up on the VM's clients, stops its guest and removes its files. May be repeated.
   void close(const std::string& vm);
   // Removes what VMs that are no longer open have left behind. Call it once all are open.
   void remove_stale_files(OwnerId owner) const;

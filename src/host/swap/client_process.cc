@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 #include <fstream>
@@ -65,6 +66,16 @@ bool ClientProcess::has_incoming_guest() const {
     if (word == "-incoming" || word == "--incoming") return true;
   }
   return false;
+}
+
+// The descriptor is opened first, so that it is of the process whose start is then compared.
+Result<> ClientProcess::kill() const {
+  const Fd process(static_cast<int>(::syscall(SYS_pidfd_open, id, 0)));
+  if (!may_be_alive()) return {};
+  if (started == 0 || start_of(id) != started)
+    return fail(Code::not_found, "/proc does not show " + name());
+  if (::syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0) == 0) return {};
+  return fail_errno("cannot kill " + name());
 }
 
 std::string ClientProcess::name() const {

@@ -25,6 +25,8 @@ struct ClientProcess {
   // Whether it is a QEMU whose guest comes from a migration. False if /proc does not say.
   bool has_incoming_guest() const;
   std::string name() const;
+  // Never hits a later process that has its id. It succeeds if the process has exited.
+  Result<> kill() const;
 
   pid_t id = 0;          // Zero if the daemon's PID namespace does not show it.
   uint64_t started = 0;  // In ticks since the machine booted. Zero if /proc does not say.

@@ -47,6 +47,8 @@ class DiskClients {
   Result<> add(const Connection& connection, Role role);
   void remove(const Connection& connection);
 
+  // The last hypervisor, unless it has exited.
+  std::optional<ClientProcess> holder() const;
   // The user of the last hypervisor, whose pages the disk may still have.
   std::optional<uid_t> last_user() const { return last_user_; }
   // Forgets a hypervisor that would have been refused a disk with this user's pages.
@@ -64,7 +66,6 @@ class DiskClients {
 
  private:
   std::vector<ClientProcess> users() const;
-  std::optional<ClientProcess> holder() const;
   Result<> save();
 
   std::list<const Connection*> connected_;

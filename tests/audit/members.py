@@ -10,7 +10,7 @@ from http.client import HTTPSConnection
 from pathlib import Path
 
 from tests.audit.etcd_campaign import Campaign
-from tests.audit.stages import discard_when_asked, during, pool_pages, populate, sweep
+from tests.audit.stages import discard_when_asked, during, pool_pages, populate, sweep, trust_catalog_when_asked
 
 
 def everything_goes_back(rig):
@@ -67,7 +67,9 @@ def has_quorum(status):
 
 
 def newest_log_away(rig):
-    """All members reboot. One missed a write and one has lost it, so those two must wait for the third."""
+    """All members reboot. One missed a write and one has lost it, so those two must wait for the third.
+
+    The two would look the same if both had lost later writes, so that is a restore, and the host without a disk must ask."""
     populate(rig)
     rig.keep_disks("etcd/1")
     with ExitStack() as later:
@@ -81,6 +83,7 @@ def newest_log_away(rig):
         for _ in range(10):
             time.sleep(1)
             rig.expect(not has_quorum(rig.status()), "a quorum formed without the newest log")
+    trust_catalog_when_asked(rig)
     rig.heal()
     rig.vm("late")
 

@@ -1,6 +1,5 @@
-"""A member may go from the last release to this build and back. Its disk is never taken for damaged or old."""
+"""A member may go from an earlier release to this build and back. Its disk is never taken for damaged or old."""
 
-import os
 from pathlib import Path
 
 from tests.etcd.member_disks import MemberDiskTest
@@ -9,8 +8,10 @@ from tests.harness.processes import ROOT, TIERSWAP, run
 
 
 class ToAndFro(MemberDiskTest):
+    release = "0.2.0"
+
     def setUp(self) -> None:
-        self.earlier = os.environ.get("TIERSWAP_EARLIER") or run(ROOT / "tools/build-revision", Path(TIERSWAP).parent, timeout=None).stdout.strip()
+        self.earlier = run(ROOT / "tools/build-revision", Path(TIERSWAP).parent, self.release, timeout=None).stdout.strip()
 
     def play(self, members: int) -> None:
         self.cluster = self.enterContext(Cluster(program=self.earlier, etcd_nodes=members, **self.plan))
@@ -29,3 +30,7 @@ class ToAndFro(MemberDiskTest):
 
     def test_three_members_in_turn(self) -> None:
         self.play(3)
+
+
+class FromTheFirstRelease(ToAndFro):
+    release = "0.1.0"

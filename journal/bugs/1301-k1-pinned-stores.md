@@ -25,7 +25,7 @@ The daemon needs `CAP_SYS_NICE` for the move, `CAP_SYS_ADMIN` to see frames' num
 - `PinnedStore.OutlastsAnEviction` holds the call up between its pin and its copy. With the check off, for lack of `CAP_SYS_NICE`, it failed 10 of 10 times. `pinned_store_test` also runs it on Debian's 6.1.
 - `pinned_store_test` fills a real QEMU's RAM from another process. On 0.2.0, 1,897 of 8,192 pages were wrong, and now none is.
 
-No test holds a pin on a streamed page.
+`PinFinderTest` holds a pin on a streamed page, which fails with the check off. It also shows that evicted pages stay bound to their NUMA node.
 
 ## Cost
 

@@ -28,75 +28,149 @@ bool has_sector_in(const std::set<uint64_t>& sectors, uint64_t offset, uint64_t 
 }  // namespace
 
 Future<Result<Bytes>> Disk::read(uint64_t offset, uint64_t length) {
+  return read_later(offset, length, Cache::may_answer);
+}
+
+Future<Result<Bytes>> Disk::read_uncached(uint64_t offset, uint64_t length) {
+  return read_later(offset, length, Cache::bypassed);
+}
+
+void Disk::forget_cached(ByteRange range) {
+  if (!forgets_when_asked) return;
+  wrong_in_cache_.erase(
+      wrong_in_cache_.lower_bound(block_of(range.offset)),
+      wrong_in_cache_.lower_bound(round_up(range.offset + range.length, kBlockSize)));
+}
+
+Future<Result<Bytes>> Disk::read_later(uint64_t offset, uint64_t length, Cache cache) {
   ensure(offset + length <= size_, "a read stays within the disk");
   if (on_read) on_read(offset, length);
   const Promise<Result<Bytes>> done;
   const Time due = reading.pass(process_.now(), length) + random_.stretch(read_latency);
   // The bytes are those of the start or of the end, so callers meet both races.
   if (random_.chance(0.5)) {
-    process_.at(due,
-                [done, data = read_now(offset, length)]() mutable { done.set(std::move(data)); });
+    process_.at(due, [done, data = read_now(offset, length, cache)]() mutable {
+      done.set(std::move(data));
+    });
   } else {
-    process_.at(due, [=, this] { done.set(read_now(offset, length)); });
+    process_.at(due, [=, this] { done.set(read_now(offset, length, cache)); });
   }
   return done.future();
 }
 
 void Disk::read_here(std::span<NvmRead> reads, Callback meanwhile) {
   meanwhile();
+  read_all_now(reads, Cache::may_answer);
+}
+
+void Disk::read_here_uncached(std::span<NvmRead> reads) { read_all_now(reads, Cache::bypassed); }
+
+void Disk::read_all_now(std::span<NvmRead> reads, Cache cache) {
   for (NvmRead& read : reads) {
     ensure(read.offset + read.length <= size_, "a read stays within the disk");
     if (random_.chance(0.1)) continue;
     if (on_read) on_read(read.offset, read.length);
-    read.data = read_now(read.offset, read.length).value_or(Bytes());
+    read.data = read_now(read.offset, read.length, cache).value_or(Bytes());
   }
 }
 
-Result<Bytes> Disk::read_now(uint64_t offset, uint64_t length) {
+Result<Bytes> Disk::read_now(uint64_t offset, uint64_t length, Cache cache) {
   reads_missed += reads_fail ? 1 : 0;
   if (reads_fail) return fail(Code::io, "the device is away");
-  const uint64_t end = offset + length;
   if (has_sector_in(unreadable_, offset, length)) return fail(Code::io, "unreadable sector");
-  Bytes data = durable_.read(offset, length);
-  for (auto it = unsynced_.lower_bound(sector_of(offset)); it != unsynced_.end() && it->first < end;
-       ++it) {
-    overlay(data, offset, it->second, it->first);
-  }
+  Bytes data = stored(offset, length, cache);
   for (const Writes& writes : in_flight_) {
     if (random_.chance(0.5)) continue;
     for (const NvmWrite& write : writes) overlay(data, offset, write.data, write.offset);
   }
+  return with_misreads(std::move(data), offset, cache);
+}
+
+// Before it reads past its cache, Linux writes out the dirty pages of that range.
+Bytes Disk::stored(uint64_t offset, uint64_t length, Cache cache) {
+  Bytes data = durable_.read(offset, length);
+  for (auto it = unsynced_.lower_bound(sector_of(offset));
+       it != unsynced_.end() && it->first < offset + length; ++it) {
+    auto& [sector, place] = it->second;
+    if (cache == Cache::bypassed && place == Unsynced::Place::cache_only) continue;
+    if (cache == Cache::bypassed) place = Unsynced::Place::device;
+    overlay(data, offset, sector, it->first);
+  }
+  return data;
+}
+
+Result<Bytes> Disk::with_misreads(Bytes data, uint64_t offset, Cache cache) {
+  const uint64_t end = offset + data.size();
+  std::set<uint64_t> wrong;
   for (auto it = misread_.lower_bound(sector_of(offset)); it != misread_.end() && it->first < end;
        ++it) {
     ++misreads;
     if (it->second == Misread::fails) return fail(Code::io, "unreadable sector");
-    overlay(data, offset, Bytes(kSectorSize, '?'), it->first);
+    wrong.insert(it->first);
   }
+  if (misreads_now && misreads_now()) {
+    for (uint64_t sector = sector_of(offset); sector < end; sector += kSectorSize)
+      wrong.insert(sector);
+  }
+  if (cache == Cache::may_answer && medium == Medium::buffered_file) {
+    wrong_in_cache_.merge(wrong);
+    wrong = {wrong_in_cache_.lower_bound(sector_of(offset)), wrong_in_cache_.lower_bound(end)};
+  }
+  for (const uint64_t sector : wrong) overlay(data, offset, Bytes(kSectorSize, '?'), sector);
   return data;
 }
 
 Future<Result<>> Disk::persist(std::vector<NvmWrite> writes) {
   const Promise<Result<>> done;
-  persist_apart(std::move(writes), [done](Result<> result) { done.set(std::move(result)); });
+  persist_apart(std::move(writes), [this, done](Result<> result) {
+    std::erase_if(unsynced_, [&](const auto& entry) {
+      const bool is_synced = result && entry.second.place == Unsynced::Place::device;
+      if (is_synced) durable_.write(entry.first, entry.second.sector);
+      return is_synced;
+    });
+    done.set(std::move(result));
+  });
   return done.future();
+}
+
+NvmWrite Disk::changed_part(const NvmWrite& write) const {
+  const auto sector_at = [&](uint64_t at) { return ByteView(write.data).substr(at, kSectorSize); };
+  const auto only_fills = [&](uint64_t at) {
+    return sector_at(at).find_first_not_of('\0') == ByteView::npos ||
+           sector_at(at) == durable_.read(write.offset + at, kSectorSize);
+  };
+  uint64_t begin = 0;
+  uint64_t end = write.data.size();
+  while (begin < end && begin + kSectorSize < kBlockSize && only_fills(begin)) begin += kSectorSize;
+  while (begin < end && end + kBlockSize > write.data.size() + kSectorSize &&
+         only_fills(end - kSectorSize))
+    end -= kSectorSize;
+  return begin < end ? NvmWrite{write.offset + begin, write.data.substr(begin, end - begin)}
+                     : write;
 }
 
 void Disk::persist_apart(std::vector<NvmWrite> writes, std::function<void(Result<>)> done) {
   if (!process_.alive()) return;
   Time written = process_.now();
+  Writes changes;
   for (const NvmWrite& write : writes) {
     ensure(write.offset % kSectorSize == 0 && write.data.size() % kSectorSize == 0,
            "a write is of whole sectors");
     ensure(write.offset + write.data.size() <= size_, "a write stays within the disk");
-    if (on_write) on_write(write);
+    partial_writes += (write.offset | write.data.size()) % kBlockSize == 0 ? 0 : 1;
+    changes.push_back(changed_part(write));
+    if (on_write) on_write(changes.back());
     written = writing.pass(process_.now(), write.data.size());
   }
   const auto flight = in_flight_.insert(in_flight_.end(), std::move(writes));
-  process_.at(written + random_.stretch(write_latency), [this, done = std::move(done), flight] {
-    Result<> result = finish(*flight);
-    in_flight_.erase(flight);
-    done(std::move(result));
-  });
+  const auto shown = changes_in_flight_.insert(changes_in_flight_.end(), std::move(changes));
+  process_.at(written + random_.stretch(write_latency),
+              [this, done = std::move(done), flight, shown] {
+                Result<> result = finish(*flight);
+                in_flight_.erase(flight);
+                changes_in_flight_.erase(shown);
+                done(std::move(result));
+              });
 }
 
 // Linux has to read a block to change part of it, unless the block is in its cache. One that has
@@ -123,20 +197,34 @@ std::optional<size_t> Disk::first_refused(const Writes& writes) const {
   return {};
 }
 
+NvmWrite Disk::with_rest_of_blocks(NvmWrite write) {
+  const auto read = [this](uint64_t from, uint64_t to) {
+    if (from == to) return Bytes();
+    const Bytes right = stored(from, to - from, Cache::may_answer);
+    return with_misreads(right, from, Cache::may_answer).value_or(right);
+  };
+  const uint64_t end = write.offset + write.data.size();
+  write.data.insert(0, read(block_of(write.offset), write.offset));
+  write.data += read(end, std::min(round_up(end, kBlockSize), size_));
+  write.offset = block_of(write.offset);
+  return write;
+}
+
 Result<> Disk::finish(const Writes& writes) {
   if (const std::optional<size_t> refused = first_refused(writes)) {
     leave_unsynced({writes.begin(), writes.begin() + static_cast<ptrdiff_t>(*refused)});
     return fail(Code::corrupt, "part of an unreadable block cannot be written");
   }
   if (syncs_fail) {
-    leave_unsynced(writes);
+    leave_unsynced(writes, random_.one_of({Unsynced::Place::cache_only,
+                                           Unsynced::Place::cache_until_flushed}));
     return fail(Code::io, "the sync failed");
   }
   durable_.is_new = false;
-  for (const NvmWrite& write : writes) {
+  for (const NvmWrite& asked : writes) {
+    const NvmWrite write = medium == Medium::small_sectors ? asked : with_rest_of_blocks(asked);
     durable_.write(write.offset, write.data);
-    if (const uint64_t end = write.offset + write.data.size(); write.may_pad)
-      durable_.write(end, Bytes(round_up(end, kBlockSize) - end, '\0'));
+    erase_range(wrong_in_cache_, write);
     erase_range(unsynced_, write);
     erase_range(unreadable_, write);
     erase_range(misread_, write);
@@ -144,11 +232,12 @@ Result<> Disk::finish(const Writes& writes) {
   return {};
 }
 
-void Disk::leave_unsynced(const Writes& writes) {
+void Disk::leave_unsynced(const Writes& writes, Unsynced::Place place) {
   const double share = draw_share();
   for (const NvmWrite& write : writes) {
     for (uint64_t at = 0; at < write.data.size(); at += kSectorSize) {
-      if (random_.chance(share)) unsynced_[write.offset + at] = write.data.substr(at, kSectorSize);
+      if (random_.chance(share))
+        unsynced_[write.offset + at] = {write.data.substr(at, kSectorSize), place};
     }
   }
 }
@@ -161,9 +250,11 @@ void Disk::abandon_writes() {
 void Disk::lose_power() {
   abandon_writes();
   const double share = draw_share();
-  for (const auto& [offset, sector] : std::exchange(unsynced_, {})) {
-    if (random_.chance(share)) durable_.write(offset, sector);
+  for (const auto& [offset, unsynced] : std::exchange(unsynced_, {})) {
+    if (random_.chance(share) && unsynced.place != Unsynced::Place::cache_only)
+      durable_.write(offset, unsynced.sector);
   }
+  wrong_in_cache_.clear();
 }
 
 Image Disk::as_it_reads() const {
@@ -182,6 +273,7 @@ void Disk::restore(Image image) {
   unsynced_.clear();
   unreadable_.clear();
   misread_.clear();
+  wrong_in_cache_.clear();
 }
 
 void Disk::flip_bit(uint64_t offset) {

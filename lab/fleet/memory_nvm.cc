@@ -17,7 +17,7 @@ Future<Result<Bytes>> MemoryNvm::read(uint64_t offset, uint64_t length) {
   return read.future();
 }
 
-Future<Result<>> MemoryNvm::copy_in(const std::vector<NvmWrite>& writes) {
+Future<Result<>> MemoryNvm::persist(std::vector<NvmWrite> writes) {
   is_new_ = false;
   for (const NvmWrite& write : writes)
     std::ranges::copy(write.data, range(write.offset, write.data.size()).begin());

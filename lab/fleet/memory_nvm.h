@@ -18,10 +18,7 @@ class MemoryNvm final : public Nvm {
   Future<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
   // Leaves every read to read().
   void read_here(std::span<NvmRead> /*reads*/, Callback meanwhile) override { meanwhile(); }
-  Future<Result<>> persist(std::vector<NvmWrite> writes) override { return copy_in(writes); }
-  Future<Result<>> persist_shared(std::shared_ptr<const std::vector<NvmWrite>> writes) override {
-    return copy_in(*writes);
-  }
+  Future<Result<>> persist(std::vector<NvmWrite> writes) override;
   void persist_apart(std::vector<NvmWrite> /*writes*/,
                      std::function<void(Result<>)> /*done*/) override {
     broken("only a pool node has a record log");
@@ -29,7 +26,6 @@ class MemoryNvm final : public Nvm {
 
  private:
   std::span<char> range(uint64_t offset, uint64_t length) const;
-  Future<Result<>> copy_in(const std::vector<NvmWrite>& writes);
 
   Loop& loop_;
   AnonymousMemory memory_;

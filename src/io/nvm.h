@@ -20,12 +20,10 @@ struct ByteRange {
   bool operator==(const ByteRange&) const = default;
 };
 
-// The offset and the length are whole sectors.
+// The offset and the length are whole sectors, and whole blocks by the time that it is persisted.
 struct NvmWrite {
   uint64_t offset = 0;
   Bytes data;
-  // The rest of its last block is free, and may become zeros. A cache then need not read it first.
-  bool may_pad = false;
 };
 
 struct NvmRead {
@@ -47,6 +45,8 @@ class Nvm {
   // The size that it had when it was opened. What it lacked reads as zeros, and is added by the
   // first write. So a node that refuses the disk leaves it as it was.
   virtual uint64_t found_size() const { return size(); }
+  // Whether the file has a hole here. A node leaves none, but a copy that was padded does.
+  virtual bool has_hole_at(uint64_t /*offset*/) const { return false; }
   // Whether it is known that no write to it has ever succeeded. Zeros do not show that, since
   // damage can leave them too.
   virtual bool is_new() const = 0;
@@ -94,16 +94,11 @@ class Nvm {
   // Writes and syncs. Until it succeeds, a power loss keeps any subset of the sectors. After a
   // failure or a crash, they may read as written and still not be durable.
   //
-  // Writing part of a 4 KiB block that cannot be read fails with `corrupt`, before any sync. Only
-  // after that failure may the caller try again, with whole blocks.
+  // The writes must be whole 4 KiB blocks. The rest of a block would come from an unchecked read.
   virtual Future<Result<>> persist(std::vector<NvmWrite> writes) = 0;
   // Writes whole blocks and syncs only those, so it does not queue behind persist(). Any thread may
   // call it. `done` runs later, on any thread.
   virtual void persist_apart(std::vector<NvmWrite> writes, std::function<void(Result<>)> done) = 0;
-  // The same, for a caller that keeps the writes in case it must try again.
-  virtual Future<Result<>> persist_shared(std::shared_ptr<const std::vector<NvmWrite>> writes) {
-    return persist(*std::exchange(writes, nullptr));
-  }
 
  private:
   Future<Result<Bytes>> read_range(ByteRange range, Cache cache);

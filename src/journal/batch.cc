@@ -13,7 +13,6 @@ void Batch::write(uint64_t offset, ByteView data, SectorEdges edges) {
     bytes += part;
     offset += part.size();
     data.remove_prefix(part.size());
-    writes[piece].may_pad = data.empty() && edges.may_pad;
     if (bytes.size() == tuning::kCommitDataPieceBytes) {
       list(piece);
     } else {

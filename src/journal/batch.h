@@ -15,9 +15,8 @@ namespace tierswap {
 // A disk takes whole sectors. These are the bytes that a write shares its first and its last sector
 // with. They are written again as they are, so whichever sectors a power loss keeps, they survive.
 struct SectorEdges {
-  ByteView before;       // From the start of the first sector.
-  ByteView after;        // Up to the end of the last sector. Any bytes in between become zeros.
-  bool may_pad = false;  // As in NvmWrite.
+  ByteView before;  // From the start of the first sector.
+  ByteView after;   // Up to the end of the last sector. Any bytes in between become zeros.
 };
 
 // `sectors` are the whole ones that the data lies in.

@@ -27,7 +27,7 @@ class Extents {
 
   uint64_t bytes() const { return bytes_; }
   uint32_t count() const { return claimed_.size(); }
-  uint32_t free_count() const { return free_.size(); }
+  uint32_t free_count() const { return free_.size() + last_resort_.size(); }
 
   uint64_t offset_of(ExtentId id) const { return kFirstOffset + std::to_underlying(id) * bytes_; }
   ExtentId at(uint64_t offset) const { return ExtentId((offset - kFirstOffset) / bytes_); }
@@ -48,17 +48,25 @@ class Extents {
 
   // Takes the extent that has been free the longest, which spreads wear.
   std::optional<ExtentId> take() {
-    if (free_.empty()) return {};
-    const ExtentId id = free_.front();
-    free_.pop_front();
+    std::deque<ExtentId>& from = free_.empty() ? last_resort_ : free_;
+    if (from.empty()) return {};
+    const ExtentId id = from.front();
+    from.pop_front();
     return id;
   }
+  // So many of the free extents stay free, and so unwritten, for as long as there is any other.
+  void keep_for_last(uint32_t count) {
+    for (; last_resort_.size() < count && !free_.empty(); free_.pop_back())
+      last_resort_.push_back(free_.back());
+  }
+  const std::deque<ExtentId>& kept_for_last() const { return last_resort_; }
   void give_back(ExtentId id) { free_.push_back(id); }
 
  private:
   uint64_t bytes_;
   std::vector<bool> claimed_;
   std::deque<ExtentId> free_;
+  std::deque<ExtentId> last_resort_;
 };
 
 }  // namespace tierswap

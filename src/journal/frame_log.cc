@@ -5,6 +5,7 @@
 
 #include "base/rare_path.h"
 #include "journal/superblock.h"
+#include "journal/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -34,6 +35,10 @@ void FrameLog::place(const Frame& frame, ByteView encoded, LogPosition& position
     }
   }
   for (NvmWrite& write : std::span(writes).last(2)) write.data += encoded;
+  advance(frame, encoded, position);
+}
+
+void FrameLog::advance(const Frame& frame, ByteView encoded, LogPosition& position) const {
   position.offset += kSectorSize;
   position.previous = link_to(encoded);
   position.commit += frame.ends_commit ? 1 : 0;
@@ -55,11 +60,19 @@ Task<Result<std::optional<FrameLog::Entry>>> FrameLog::read(LogPosition position
   Bytes payload;
   while (entry.end.commit == position.commit) {
     if (loaded_ != entry.end.extents) {
-      if (const auto loaded = co_await load(entry.end.extents); !loaded) co_return fail(loaded);
+      if (const auto loaded = co_await load(entry.end); !loaded) co_return fail(loaded);
     }
     if (payload.empty()) end_is_marked_ = has_end_marker(position);
-    const auto frame = read_frame(entry);
-    if (!frame) co_return std::nullopt;
+    std::optional<Frame> frame = read_frame(entry);
+    if (!frame) {
+      auto again = co_await read_frame_again(entry);
+      if (!again) co_return fail(again);
+      frame = std::move(*again);
+    }
+    if (!frame) {
+      end_is_marked_ |= payload.empty() && has_end_marker(position);
+      co_return std::nullopt;
+    }
     payload += frame->payload;
     if (entry.end.offset == 0) entry.added.push_back(entry.end.extents);
   }
@@ -67,22 +80,12 @@ Task<Result<std::optional<FrameLog::Entry>>> FrameLog::read(LogPosition position
   co_return entry;
 }
 
-// Takes the entry's next frame from the first copy that has it, and repairs the other in memory.
+// Takes the entry's next frame from the first copy that has it.
 std::optional<Frame> FrameLog::read_frame(Entry& entry) {
   const uint64_t offset = last_sought_ = entry.end.offset;
   for (const Region& source : regions_) {
     const ByteView encoded = ByteView(source.read.bytes).substr(offset, kSectorSize);
-    auto frame = decode_frame(encoded, key_);
-    if (!frame || !belongs_at(*frame, entry.end)) continue;
-    for (Region& region : regions_) {
-      if (&region == &source || region.read.bytes.compare(offset, kSectorSize, encoded) == 0)
-        continue;
-      region.read.bytes.replace(offset, kSectorSize, encoded);
-      region.bad_blocks.insert(block_of(offset));
-    }
-    last_commit_seen_ = frame->commit;
-    place(*frame, encoded, entry.end, entry.frames);
-    return frame;
+    if (auto frame = take_frame(encoded, entry)) return frame;
   }
   unreadable_copies_at_end_ = std::ranges::count_if(regions_, [&](const Region& region) {
     return std::ranges::binary_search(region.read.unreadable, region.offset + offset);
@@ -90,32 +93,92 @@ std::optional<Frame> FrameLog::read_frame(Entry& entry) {
   return {};
 }
 
+// Either copy may have been misread. And if the device has lost both, the cache may still have one.
+Task<Result<std::optional<Frame>>> FrameLog::read_frame_again(Entry& entry) {
+  const uint64_t offset = entry.end.offset;
+  const auto is_marked = [&](const Region& it) { return has_end_marker(it, entry.end); };
+  if (std::ranges::all_of(regions_, is_marked)) co_return std::nullopt;
+  for (Region& region : regions_) {
+    auto rest = co_await salvage_twice(nvm_, region.offset + offset, region_bytes() - offset);
+    if (!rest) co_return fail(rest);
+    region.read.bytes.replace(offset, rest->bytes.size(), rest->bytes);
+    region.read.unreadable = std::move(rest->unreadable);
+  }
+  if (auto frame = read_frame(entry)) co_return frame;
+  for (const Region& region : regions_) {
+    const Result<Bytes> cached = co_await nvm_.read(region.offset + offset, kSectorSize);
+    if (auto frame = cached ? take_frame(*cached, entry) : std::nullopt) co_return frame;
+  }
+  co_return std::nullopt;
+}
+
+// If this is the entry's next frame, it joins the entry, and both copies.
+std::optional<Frame> FrameLog::take_frame(ByteView encoded, Entry& entry) {
+  std::optional<Frame> frame = decode_frame(encoded, key_);
+  if (!frame || !belongs_at(*frame, entry.end)) return {};
+  const uint64_t offset = entry.end.offset;
+  mend(offset, encoded);
+  for (Region& region : regions_) {
+    const bool ends_block = (offset + kSectorSize) % kBlockSize == 0;
+    if (ends_block && region.bad_blocks.erase(block_of(offset)) > 0)
+      add_repair(region, block_of(offset), frame->commit);
+  }
+  last_commit_seen_ = frame->commit;
+  place(*frame, encoded, entry.end, entry.frames);
+  return frame;
+}
+
+// Gives both copies this frame, in memory.
+void FrameLog::mend(uint64_t offset, ByteView encoded) {
+  for (Region& region : regions_) {
+    if (region.read.bytes.compare(offset, kSectorSize, encoded) == 0) continue;
+    region.read.bytes.replace(offset, kSectorSize, encoded);
+    region.bad_blocks.insert(block_of(offset));
+  }
+}
+
+void FrameLog::add_repair(const Region& region, uint64_t block, uint64_t commit) {
+  repairs_.push_back(
+      {{region.offset + block, region.read.bytes.substr(block, kBlockSize)}, commit});
+}
+
 bool FrameLog::belongs_at(const Frame& frame, LogPosition position) const {
   return frame.commit == position.commit && frame.previous == position.previous &&
          std::ranges::max(frame.next_extents) < extents_.count();
 }
 
-// One copy is enough: had the next commit been synced, it would have overwritten both.
-bool FrameLog::has_end_marker(LogPosition position) const {
-  return std::ranges::any_of(regions_, [&](const Region& region) {
-    const ByteView sector = ByteView(region.read.bytes).substr(position.offset, kSectorSize);
-    return decode_frame(sector, key_) == end_marker_at(position);
-  });
+bool FrameLog::has_end_marker(const Region& region, LogPosition position) const {
+  const ByteView sector = ByteView(region.read.bytes).substr(position.offset, kSectorSize);
+  return decode_frame(sector, key_) == end_marker_at(position);
 }
 
-Task<Result<>> FrameLog::load(ExtentPair extents) {
+// One copy is enough: had the next commit been synced, it would have overwritten both.
+bool FrameLog::has_end_marker(LogPosition position) const {
+  return std::ranges::any_of(regions_,
+                             [&](const Region& it) { return has_end_marker(it, position); });
+}
+
+// Reading begins within a region only at end(). The earlier frames of that block are not checked
+// again, so a repair takes them from memory. Zeros there stand for what precedes the log's start.
+Task<Result<>> FrameLog::load(LogPosition position) {
   unload();
+  const uint64_t first_block = block_of(position.offset);
   for (const size_t copy : {0, 1}) {
     Region& region = regions_[copy];
-    region.offset = region_offset(extents, copy);
+    region.offset = region_offset(position.extents, copy);
     auto read = co_await read_region(region.offset);
     if (!read) co_return fail(read);
     region.read = std::move(*read);
     for (const uint64_t sector : region.read.unreadable) {
-      region.bad_blocks.insert(block_of(sector - region.offset));
+      if (sector - region.offset >= first_block)
+        region.bad_blocks.insert(block_of(sector - region.offset));
     }
   }
-  loaded_ = extents;
+  for (uint64_t at = first_block; at < position.offset; at += kSectorSize) {
+    const ByteView known = ByteView(last_block_).substr(at - first_block, kSectorSize);
+    if (decode_frame(known, key_)) mend(at, known);
+  }
+  loaded_ = position.extents;
   read_ahead();
   co_return {};
 }
@@ -137,16 +200,13 @@ void FrameLog::read_ahead() {
     return;
   for (const size_t copy : {0, 1}) {
     const uint64_t offset = region_offset(next_extents_of(*frame), copy);
-    reads_ahead_.emplace(offset, nvm_.read(offset, region_bytes()));
+    reads_ahead_.emplace(offset, nvm_.read_uncached(offset, region_bytes()));
   }
 }
 
 void FrameLog::unload() {
   for (const Region& region : std::exchange(regions_, {})) {
-    for (const uint64_t block : region.bad_blocks) {
-      rare_path<"journal: one copy is repaired from the other">();
-      repairs_.push_back({region.offset + block, region.read.bytes.substr(block, kBlockSize)});
-    }
+    for (const uint64_t block : region.bad_blocks) add_repair(region, block, UINT64_MAX);
   }
   loaded_.reset();
 }
@@ -162,10 +222,42 @@ uint64_t FrameLog::commits_proved_durable() const {
   return latest - 1;
 }
 
-std::vector<NvmWrite> FrameLog::end_reading() {
+void FrameLog::end_reading() {
   unload();
   reads_ahead_.clear();
-  return std::exchange(repairs_, {});
+}
+
+// A block before end() never changes again, so its repair stays right until the log is trimmed.
+void FrameLog::pause_reading() {
+  end_reading();
+  std::erase_if(repairs_, [this](const Repair& it) { return it.commit >= end_.commit; });
+}
+
+std::vector<NvmWrite> FrameLog::take_repairs() {
+  std::vector<NvmWrite> blocks;
+  for (Repair& repair : std::exchange(repairs_, {})) {
+    rare_path<"journal: one copy is repaired from the other">();
+    blocks.push_back(std::move(repair.block));
+  }
+  return blocks;
+}
+
+Task<bool> FrameLog::check_frames(LogPosition& position, uint64_t last_commit) const {
+  const uint64_t length = std::min(tuning::kLogScrubStepBytes, region_bytes() - position.offset);
+  std::array<Salvaged, 2> copies;
+  for (const size_t copy : {0, 1}) {
+    const uint64_t offset = region_offset(position.extents, copy) + position.offset;
+    copies[copy] = co_await salvage(nvm_, offset, length, &Nvm::read_uncached);
+  }
+  for (uint64_t at = 0; at < length && position.commit <= last_commit; at += kSectorSize) {
+    const ByteView encoded = ByteView(copies[0].bytes).substr(at, kSectorSize);
+    const std::optional<Frame> frame = decode_frame(encoded, key_);
+    if (!frame || !belongs_at(*frame, position) ||
+        copies[1].bytes.compare(at, kSectorSize, encoded) != 0)
+      co_return false;
+    advance(*frame, encoded, position);
+  }
+  co_return true;
 }
 
 void FrameLog::accept(const Entry& entry) {
@@ -221,7 +313,6 @@ Result<> FrameLog::append(const pb::Commit& commit, std::vector<NvmWrite>& write
   const Frame marker = end_marker_at(end_);
   LogPosition after_commit = end_;
   place(marker, encode_frame(marker, key_), after_commit, frames);
-  for (NvmWrite& write : frames) write.may_pad = true;
   std::ranges::move(frames, std::back_inserter(writes));
   return {};
 }
@@ -239,6 +330,7 @@ void FrameLog::forget_before(LogPosition start) {
   const auto first = std::find(chain_.rbegin(), chain_.rend(), start.extents);
   ensure(first != chain_.rend(), "the log starts within what has been replayed");
   chain_.erase(chain_.begin(), std::prev(first.base()));
+  std::erase_if(repairs_, [&](const Repair& it) { return it.commit < start.commit; });
   extents_.unclaim_all();
   for (const ExtentPair extents : std::exchange(chain_, {})) extend_to(extents);
 }

@@ -1,5 +1,5 @@
 // The journal's log: a sequence of commits, stored as frames in a chain of extents. It belongs to
-// the journal, which reads it once from its start, and then only appends to it and trims it.
+// the journal, which reads it from its start, and then appends to it, trims it and checks it.
 //
 // Every frame is stored twice, at the same offset in two regions that share no block, and either
 // copy is enough. The regions are the two halves of an extent, or two extents where an extent is
@@ -69,9 +69,16 @@ class FrameLog {
   int unreadable_copies_at_end() const { return unreadable_copies_at_end_; }
   bool end_is_marked() const { return end_is_marked_; }
 
-  // Returns the blocks in which a copy was bad, as they should be. They are whole, because a device
-  // cannot rewrite part of a block that it cannot read.
-  std::vector<NvmWrite> end_reading();
+  // For a log that another process is still writing. Reading goes on from end(), and whatever has
+  // been seen from that block on is forgotten.
+  void pause_reading();
+  void end_reading();
+  // The whole blocks in which a copy was bad, as they should be.
+  std::vector<NvmWrite> take_repairs();
+
+  // Reads the next few frames from the device, up to the end of that commit, and moves `position`
+  // past them. Returns whether both copies have them all.
+  Task<bool> check_frames(LogPosition& position, uint64_t last_commit) const;
 
   // Adds the commit's frames and an end marker to `writes`, and the earlier frames of their first
   // block to `surroundings`. Fails if the disk has no extent left.
@@ -80,7 +87,7 @@ class FrameLog {
   // Forgets what lies before `start`, and returns the extents that held it.
   std::vector<ExtentId> trim(LogPosition start);
   // The same during a replay that began before the log was trimmed. Only the extents that remain
-  // are claimed afterwards.
+  // are claimed afterwards, or repaired.
   void forget_before(LogPosition start);
 
   LogPosition end() const { return end_; }
@@ -93,21 +100,31 @@ class FrameLog {
     Salvaged read;
     std::set<uint64_t> bad_blocks;  // Their offsets within it.
   };
+  struct Repair {
+    NvmWrite block;
+    uint64_t commit = 0;  // Of its last frame, or the largest number if that has not been read.
+  };
 
   uint64_t region_bytes() const { return extents_.bytes() * extents_per_step() / 2; }
   uint64_t region_offset(ExtentPair extents, size_t copy) const;
   void place(const Frame& frame, ByteView encoded, LogPosition& position,
              std::vector<NvmWrite>& writes) const;
+  void advance(const Frame& frame, ByteView encoded, LogPosition& position) const;
   bool belongs_at(const Frame& frame, LogPosition position) const;
+  bool has_end_marker(const Region& region, LogPosition position) const;
   bool has_end_marker(LogPosition position) const;
   void note_frames(const std::vector<NvmWrite>& frames);
   void extend_to(ExtentPair extents);
   std::optional<ExtentPair> take_extents();
-  Task<Result<>> load(ExtentPair extents);
+  Task<Result<>> load(LogPosition position);
   Task<Result<Salvaged>> read_region(uint64_t offset);
   void read_ahead();
   void unload();
   std::optional<Frame> read_frame(Entry& entry);
+  Task<Result<std::optional<Frame>>> read_frame_again(Entry& entry);
+  std::optional<Frame> take_frame(ByteView encoded, Entry& entry);
+  void mend(uint64_t offset, ByteView encoded);
+  void add_repair(const Region& region, uint64_t block, uint64_t commit);
 
   Nvm& nvm_;
   Extents& extents_;
@@ -124,7 +141,7 @@ class FrameLog {
   uint64_t last_commit_seen_ = 0;
   int unreadable_copies_at_end_ = 0;
   bool end_is_marked_ = false;
-  std::vector<NvmWrite> repairs_;
+  std::vector<Repair> repairs_;
 };
 
 }  // namespace tierswap

@@ -24,7 +24,9 @@ Journal::Journal(Machine machine, Journaled& state, Options options)
 
 void Journal::set_incarnation(uint32_t incarnation) {
   note_work();
-  if (!std::exchange(incarnation_, incarnation)) scope_.spawn(commit_loop());
+  if (std::exchange(incarnation_, incarnation)) return;
+  scope_.spawn(commit_loop());
+  scope_.spawn(scrub_loop());
 }
 
 bool Journal::has_own_marker() const {
@@ -45,8 +47,19 @@ Task<> Journal::erase_marker() {
   machine_.rollback_marker.erase();
 }
 
+// They lie in the log's reserve, so they take no room. Should the log ever need its very last
+// extents, there are no marks any more, and only the superblocks vouch for the disk.
+std::vector<NvmWrite> Journal::start_marks() const {
+  std::vector<NvmWrite> marks;
+  for (const ExtentId extent : extents_.kept_for_last()) {
+    for (const uint64_t within : std::set<uint64_t>{0, extent_bytes() - kBlockSize})
+      marks.push_back({offset_of(extent) + within, start_mark_});
+  }
+  return marks;
+}
+
 Task<Result<>> Journal::check_disk() const {
-  return check_still_there(machine_.nvm, start_marks_, counter_.commits);
+  return check_still_there(machine_.nvm, start_marks(), counter_.commits);
 }
 
 void Journal::append(ByteView change) {
@@ -174,13 +187,8 @@ Task<> Journal::commit(Batch batch) {
 Task<> Journal::persist(std::vector<NvmWrite> writes, std::vector<Surroundings> surroundings) {
   for (const NvmWrite& write : writes) written_bytes_ += write.data.size();
   persisting_since_ = machine_.loop.now();
-  const auto shared = std::make_shared<const std::vector<NvmWrite>>(std::move(writes));
-  Result<> persisted = co_await machine_.nvm.persist_shared(shared);
-  if (failed_with(persisted, Code::corrupt)) {
-    rare_path<"journal: a write meets an unreadable block">();
-    std::ranges::copy(start_marks_, std::back_inserter(surroundings));
-    persisted = co_await machine_.nvm.persist(in_whole_blocks(*shared, surroundings));
-  }
+  const Result<> persisted =
+      co_await machine_.nvm.persist(in_whole_blocks(std::move(writes), surroundings));
   persisting_since_ = kNever;
   // After a failed sync the kernel may have dropped the data, and would call the next sync a
   // success.
@@ -192,6 +200,7 @@ Task<> Journal::persist(std::vector<NvmWrite> writes, std::vector<Surroundings> 
 // All earlier commits are applied and this one's changes are not, so the pieces go before them.
 void Journal::add_checkpoint_pieces(pb::Commit& commit, uint64_t wanted) {
   if (!checkpoint_start_) {
+    wants_checkpoint_ = false;
     checkpoint_start_ = log_.end();
     max_checkpoint_bytes_left_ = state_.checkpoint_bytes();
     state_.begin_checkpoint();
@@ -225,6 +234,14 @@ std::vector<NvmWrite> Journal::seal(uint64_t commits, bool is_with_next_commit) 
   superblock_.set_incarnation(incarnation);
   superblock_.set_commit_limit(commits + (is_with_next_commit ? 2 : 1));
   return superblock_writes(superblock_, kSectorSize);
+}
+
+LogPosition Journal::log_start() const {
+  const pb::Superblock::LogStart& start = superblock_.log_start();
+  return {.extents = {ExtentId{start.first_extent()}, ExtentId{start.second_extent()}},
+          .offset = start.offset(),
+          .commit = start.commit(),
+          .previous = start.previous()};
 }
 
 void Journal::set_log_start(LogPosition start) {

@@ -14,9 +14,9 @@
 // Invariants: a change is applied to the state only once it is durable, in the order of appending,
 // and by the same call as in a replay. A commit survives a crash whole, data included, or not at
 // all. No damage undoes a commit that is proved to have been synced. Only one commit is written at
-// a time. A failed write halts the node, unless whole blocks can be written in its place. No single
-// bad block loses any of the log. Worse damage is taken neither for the end of the log nor for an
-// old disk: see "The journal" in docs/formats.md.
+// a time. A failed write halts the node. No write rests on an unchecked read. No single bad block
+// loses any of the log. Worse damage is taken neither for the end of the log nor for an old disk:
+// see "The journal" in docs/formats.md.
 #pragma once
 
 #include <optional>
@@ -80,9 +80,14 @@ class Journal {
   Journal(Machine machine, Journaled& state, Options options);
 
   // Optional, before open(): replays the log while another process is still appending to it, and
-  // returns once it has caught up. It writes nothing. When that process has ended, open() replays
-  // only the rest. If that fails the disk may still be good, so try again with a new journal.
+  // returns once it has caught up. It writes nothing. It fails for a disk that open() would refuse
+  // or that is behind the rollback marker, and with `conflict` if the writer has overtaken it.
+  //
+  // When that process has ended, open() replays only the rest. If that fails, or after `conflict`,
+  // the disk may still be good, so try again with a new journal.
   Task<Result<>> follow();
+  // After follow(): the last two commits, which it has read and not applied.
+  const std::vector<pb::Commit>& unapplied_commits() const { return unapplied_commits_; }
 
   // A node starts with these four calls, in this order. Only the last one writes to the disk.
   //
@@ -169,6 +174,8 @@ class Journal {
  private:
   // The last two commits that have been read, and are not applied yet.
   struct Tail {
+    CommitCounter counter() const;
+
     std::optional<FrameLog::Entry> previous;
     std::optional<FrameLog::Entry> last;
   };
@@ -177,12 +184,15 @@ class Journal {
   Task<Result<>> read_layout();
   void begin_replay();
   Task<Result<Tail>> replay_up_to_tail();
+  Result<> check_end(const Tail& tail);
+  uint64_t commits_proved_durable() const;
+  Result<> check_followed(const Tail& tail, CommitCounter marker);
   Task<Result<>> replay_after_following();
   Task<Result<>> replay();
   bool may_be_lost_to_damage(CommitCounter counter) const;
   std::unexpected<Error> refuse_broken_log(std::string_view finding) const;
-  Task<Result<>> rewrite_what_was_read();
-  Task<Result<bool>> has_whole_data(const pb::Commit& commit, std::vector<NvmWrite>& writes);
+  Task<Result<>> repair_and_sync();
+  Task<Result<bool>> has_whole_data(const pb::Commit& commit);
   Task<> load(const FrameLog::Entry& entry, bool ends_loading);
   void accept(const FrameLog::Entry& entry);
   void accept_pieces(const FrameLog::Entry& entry);
@@ -190,6 +200,7 @@ class Journal {
   void follow_checkpoint(const pb::Commit& commit);
 
   // journal.cc
+  std::vector<NvmWrite> start_marks() const;
   Task<> commit_loop();
   Task<> await_work();
   Task<> await_more_waiters();
@@ -201,8 +212,13 @@ class Journal {
   bool superblock_allows(CommitCounter counter) const;
   bool must_seal_at_once(const Batch& batch) const;
   std::vector<NvmWrite> seal(uint64_t commits, bool is_with_next_commit = false);
+  LogPosition log_start() const;
   void set_log_start(LogPosition start);
   Task<> restart_log_at(LogPosition start);
+
+  // log_scrub.cc
+  Task<> scrub_loop();
+  Task<bool> has_damaged_log();
 
   // log_space.cc
   void advance_checkpoint(pb::Commit& commit);
@@ -225,7 +241,7 @@ class Journal {
   Extents extents_;
   FrameLog log_;
   pb::Superblock superblock_;
-  std::vector<Surroundings> start_marks_;
+  Bytes start_mark_;
 
   CommitCounter counter_;
   CommitCounter unchanged_since_;
@@ -237,13 +253,14 @@ class Journal {
   Duration last_commit_time_{};
   Time persisting_since_ = kNever;
   GroupCommitDelay commit_delay_;
+  bool wants_checkpoint_ = false;  // However short the log is.
   std::optional<LogPosition> checkpoint_start_;
   uint64_t max_checkpoint_bytes_left_ = 0;
   std::optional<LogPosition>
       whole_checkpoint_start_;  // Of the last checkpoint that the replay found complete.
   std::optional<FrameLog::Entry> torn_commit_;  // Dropped for bad data, but kept until start().
-  std::vector<NvmWrite> rewrites_;              // For start(): the repairs and the last commit.
   std::optional<pb::Superblock> followed_;      // As follow() found it.
+  std::vector<pb::Commit> unapplied_commits_;
   std::vector<ExtentId> last_written_;
   uint64_t written_bytes_ = 0;
   std::function<void()> on_extents_freed_;

@@ -89,7 +89,8 @@ Task<> Journal::make_room(const pb::Commit& waiting) {
 // Adds checkpoint pieces in proportion to the commit's size, so that the checkpoint finishes before
 // the changes have used up their share of the budget.
 void Journal::advance_checkpoint(pb::Commit& commit) {
-  if (!checkpoint_start_ && log_.extent_count() <= extents_before_checkpoint()) return;
+  const bool is_due = wants_checkpoint_ || log_.extent_count() > extents_before_checkpoint();
+  if (!checkpoint_start_ && !is_due) return;
   const uint64_t checkpoint = state_.checkpoint_bytes() + 1;
   const uint64_t ratio =
       divide_up(3 * log_bytes_for(checkpoint), spare_room(checkpoint, max_spare_bytes_));

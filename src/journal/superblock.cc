@@ -36,16 +36,6 @@ std::optional<pb::Superblock> decode(ByteView sector) {
   return superblock;
 }
 
-// A start writes this into the sector after each superblock. Commits bring the superblocks back to
-// a disk that has been blanked, or overwritten with another or with a copy from an earlier run, but
-// not this.
-Bytes start_mark(const pb::Superblock& at_start) {
-  return fmt::format("{}{:016x}{:016x}", kStartText, checksum(at_start.label()),
-                     at_start.generation());
-}
-
-bool has_mark(ByteView block, ByteView mark) { return block.substr(kSectorSize).starts_with(mark); }
-
 Result<> compare(const pb::Superblock& found, const pb::Superblock& expected, bool may_grow) {
   if (found.format() < kOldestDiskFormat || found.format() > kDiskFormat) {
     return refuse_other_version(
@@ -74,14 +64,14 @@ Result<> compare(const pb::Superblock& found, const pb::Superblock& expected, bo
   return {};
 }
 
-std::unexpected<Error> refuse_short_disk(uint64_t found_bytes, uint64_t whole_bytes) {
+std::unexpected<Error> refuse_short_disk(std::string_view finding) {
   return fail(
       Code::invalid,
       fmt::format(
-          "the NVM file is cut short: it has {} of {} bytes. Nothing on it has been "
+          "the NVM file is cut short: {}. Nothing on it has been "
           "changed. If it is a copy, finish that, and start again. Or empty the data "
           "folder to go on without it: a host then loses every page that is not in the pool",
-          found_bytes, whole_bytes));
+          finding));
 }
 
 // A new disk is all zeros, though it too may have one bad block. This is only a second check, for a
@@ -95,14 +85,16 @@ Task<bool> looks_blank(Nvm& nvm, std::set<uint64_t>& unreadable_blocks) {
   const uint64_t end = offsets_on(nvm.size()).back();
   for (uint64_t start = 0; start < end && odd_blocks.size() <= 1;
        start = std::max(2 * start, kSampleBytes)) {
-    Salvaged sample = co_await salvage(nvm, start, std::min(kSampleBytes, end - start));
+    Salvaged sample =
+        co_await salvage(nvm, start, std::min(kSampleBytes, end - start), &Nvm::read_uncached);
     for (const uint64_t sector : sample.unreadable) {
       odd_blocks.insert(sector / kBlockSize);
       unreadable_blocks.insert(sector / kBlockSize);
     }
     for (uint64_t at = 0; at < sample.bytes.size(); at += kBlockSize) {
-      // A power loss in the first start may have kept only the marks.
-      if (start + at <= kBlockSize && has_mark(ByteView(sample.bytes).substr(at), kStartText))
+      // Up to 0.2.0 a mark followed each superblock, and a first start may have left only those.
+      if (start + at <= kBlockSize &&
+          ByteView(sample.bytes).substr(at + kSectorSize).starts_with(kStartText))
         sample.bytes.replace(at + kSectorSize, kSectorSize, kSectorSize, '\0');
       if (ByteView(sample.bytes).substr(at, kBlockSize).find_first_not_of('\0') != Bytes::npos) {
         odd_blocks.insert((start + at) / kBlockSize);
@@ -112,6 +104,17 @@ Task<bool> looks_blank(Nvm& nvm, std::set<uint64_t>& unreadable_blocks) {
   co_return odd_blocks.size() <= 1;
 }
 
+// It may have been misread. And if the device has lost it, the cache may still have it.
+Task<std::optional<pb::Superblock>> read_copy(Nvm& nvm, uint64_t offset,
+                                              std::set<uint64_t>& unreadable_blocks) {
+  for (const auto read : {&Nvm::read_uncached, &Nvm::read_uncached, &Nvm::read}) {
+    const Salvaged sector = co_await salvage(nvm, offset, kSectorSize, read);
+    if (!sector.unreadable.empty()) unreadable_blocks.insert(offset / kBlockSize);
+    if (auto copy = decode(sector.bytes)) co_return copy;
+  }
+  co_return std::nullopt;
+}
+
 }  // namespace
 
 Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superblock expected,
@@ -119,19 +122,23 @@ Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superb
   std::optional<pb::Superblock> newest;
   std::set<uint64_t> unreadable_blocks;
   for (const uint64_t offset : offsets_on(nvm.found_size())) {
-    const Salvaged sector = co_await salvage(nvm, offset, kSectorSize);
-    if (!sector.unreadable.empty()) unreadable_blocks.insert(offset / kBlockSize);
-    const auto copy = decode(sector.bytes);
+    const auto copy = co_await read_copy(nvm, offset, unreadable_blocks);
     if (!copy) continue;
     if (const auto same = compare(*copy, expected, may_grow); !same) co_return fail(same);
     if (!newest || copy->generation() > newest->generation()) newest = copy;
   }
   const uint64_t whole_bytes = newest ? newest->disk_bytes() : nvm.size();
   if (nvm.found_size() < whole_bytes) {
-    co_return newest || unreadable_blocks.empty() ? refuse_short_disk(nvm.found_size(), whole_bytes)
-                                                  : refuse_unreadable_disk();
+    if (!newest && !unreadable_blocks.empty()) co_return refuse_unreadable_disk();
+    co_return refuse_short_disk(
+        fmt::format("it has {} of {} bytes", nvm.found_size(), whole_bytes));
   }
-  if (newest || (nvm.is_new() && co_await looks_blank(nvm, unreadable_blocks))) co_return newest;
+  if (!nvm.is_new() && nvm.has_hole_at(offsets_on(whole_bytes).back()))
+    co_return refuse_short_disk("its end was never written");
+  if (newest) co_return newest;
+  for (int look = 0; look < 2 && nvm.is_new(); ++look) {  // The first may be a misread.
+    if (co_await looks_blank(nvm, unreadable_blocks)) co_return std::nullopt;
+  }
   const bool readable = unreadable_blocks.empty() && co_await answers_reads(nvm);
   co_return readable ? refuse_damaged_disk("it has been used, but no superblock is left")
                      : refuse_unreadable_disk();
@@ -139,15 +146,18 @@ Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superb
 
 Task<bool> answers_reads(Nvm& nvm) {
   for (const uint64_t offset : offsets_on(nvm.found_size())) {
-    if (co_await nvm.read(offset, kSectorSize)) co_return true;
+    if (co_await nvm.read_uncached(offset, kSectorSize)) co_return true;
   }
   co_return false;
 }
 
-Task<Result<>> check_still_there(Nvm& nvm, std::vector<Surroundings> marks, uint64_t commits) {
-  for (const auto& [offset, mark] : marks) {
-    const Result<Bytes> sectors = co_await nvm.read_uncached(offset - kSectorSize, 2 * kSectorSize);
-    const auto copy = sectors && has_mark(*sectors, *mark) ? decode(*sectors) : std::nullopt;
+Task<Result<>> check_still_there(Nvm& nvm, std::vector<NvmWrite> marks, uint64_t commits) {
+  bool has_mark = marks.empty();
+  for (const auto& [offset, mark] : marks)
+    has_mark = has_mark || co_await nvm.read_uncached(offset, mark.size()) == mark;
+  for (const uint64_t offset : offsets_on(nvm.size())) {
+    const Result<Bytes> sector = co_await nvm.read_uncached(offset, kSectorSize);
+    const auto copy = sector && has_mark ? decode(*sector) : std::nullopt;
     if (copy && (commits == 0 || copy->commit_limit() > commits)) co_return nvm.still_exists();
   }
   co_return fail(Code::lost,
@@ -156,11 +166,11 @@ Task<Result<>> check_still_there(Nvm& nvm, std::vector<Surroundings> marks, uint
 
 // A sector that fails both before and after the device has answered has not just met an outage.
 Task<Result<Salvaged>> salvage_twice(Nvm& nvm, uint64_t offset, uint64_t length) {
-  Salvaged read = co_await salvage(nvm, offset, length);
+  Salvaged read = co_await salvage(nvm, offset, length, &Nvm::read_uncached);
   if (read.unreadable.empty()) co_return read;
   if (!co_await answers_reads(nvm)) co_return refuse_unreadable_disk();
   for (const uint64_t sector : std::exchange(read.unreadable, {})) {
-    if (const auto again = co_await nvm.read(sector, kSectorSize)) {
+    if (const auto again = co_await nvm.read_uncached(sector, kSectorSize)) {
       read.bytes.replace(sector - offset, kSectorSize, *again);
     } else {
       read.unreadable.push_back(sector);
@@ -174,31 +184,27 @@ std::vector<NvmWrite> superblock_writes(const pb::Superblock& superblock, uint64
   Bytes copy = Bytes(view_of(Header{kMagic, body.size(), checksum(body)})) + body;
   ensure(copy.size() <= kSectorSize, "a superblock fits one sector, so it is never torn");
   copy.resize(length);
-  if (length > kSectorSize) {
-    const Bytes mark = start_mark(superblock);
-    copy.replace(kSectorSize, mark.size(), mark);
-  }
   std::vector<NvmWrite> writes;
   for (const uint64_t offset : offsets_on(superblock.disk_bytes()))
     writes.push_back({offset, copy});
   return writes;
 }
 
-std::vector<Surroundings> start_marks(const pb::Superblock& superblock) {
-  const auto mark = std::make_shared<const Bytes>(start_mark(superblock));
-  std::vector<Surroundings> marks;
-  for (const uint64_t offset : offsets_on(superblock.disk_bytes()))
-    marks.push_back({offset + kSectorSize, mark});
-  return marks;
+Bytes start_mark(const pb::Superblock& at_start) {
+  Bytes mark = fmt::format("{}{:016x}{:016x}", kStartText, checksum(at_start.label()),
+                           at_start.generation());
+  mark.resize(kBlockSize);
+  return mark;
 }
 
 std::unexpected<Error> refuse_damaged_disk(std::string_view finding) {
   return fail(
       Code::corrupt,
       fmt::format("the NVM is damaged: {}. Nothing on it has been changed. Mend the device, and "
-                  "start again. Or empty the data folder to go on without it: a host then loses "
-                  "every page that is not in the pool, and a pool node every segment that has no "
-                  "other copy",
+                  "start again. Or empty the data folder, and erase any `nvm_device` with "
+                  "`blkdiscard --force --zeroout`, to go on without it: a host then loses every "
+                  "page that is not in the pool, and a pool node every segment that has no other "
+                  "copy",
                   finding));
 }
 

@@ -7,7 +7,6 @@
 #include "base/task.h"
 #include "format/journal.pb.h"
 #include "io/salvage.h"
-#include "journal/whole_blocks.h"
 
 namespace tierswap {
 
@@ -28,17 +27,18 @@ Task<bool> answers_reads(Nvm& nvm);
 // Fails for a disk in use that no longer answers, or has been deleted or overwritten since the
 // start that left these marks. It must also have taken so many commits. Only that exposes a copy
 // from since that start, and only until the next commit.
-Task<Result<>> check_still_there(Nvm& nvm, std::vector<Surroundings> marks, uint64_t commits);
+Task<Result<>> check_still_there(Nvm& nvm, std::vector<NvmWrite> marks, uint64_t commits);
 
-// Like salvage(), but an outage of the whole device is not taken for bad sectors. It fails if the
-// outage lasts.
+// Like salvage() past the cache, but an outage of the whole device is not taken for bad sectors. It
+// fails if the outage lasts.
 Task<Result<Salvaged>> salvage_twice(Nvm& nvm, uint64_t offset, uint64_t length);
 
-// Each copy is padded to `length`: a sector, or at a start a whole block, which repairs one that
-// cannot be read. A whole block has the mark that check_still_there() looks for.
+// Each copy is padded to `length`, which is a sector or a block.
 std::vector<NvmWrite> superblock_writes(const pb::Superblock& superblock, uint64_t length);
-// Those marks, for that check, and for a later write of whole blocks to keep.
-std::vector<Surroundings> start_marks(const pb::Superblock& superblock);
+// The block that a start leaves for check_still_there(), where no commit writes. Commits bring the
+// superblocks back to a disk that has been blanked, or overwritten with another or with a copy from
+// an earlier run, but not this.
+Bytes start_mark(const pb::Superblock& at_start);
 
 // Why a node does not start on a disk that has lost more than it can repair, and what to do.
 std::unexpected<Error> refuse_damaged_disk(std::string_view finding);

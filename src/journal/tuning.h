@@ -47,6 +47,12 @@ constexpr uint64_t kMaxLoadingBacklogBytes = 16 * kMiB;
 constexpr Duration kCaughtUpRoundTime = 10ms;
 constexpr int kMaxFollowingRounds = 16;
 
+// A running journal rests this long between two readings of its log. It reads so much of each copy
+// at a time, and then waits, which comes to at most 12.5 MiB a second.
+constexpr Duration kLogScrubInterval = 60s;
+constexpr uint64_t kLogScrubStepBytes = 64 * kKiB;
+constexpr Duration kLogScrubStepDelay = 10ms;
+
 // How many extents a start sorts into used and free before waiting reads get their turn.
 constexpr uint32_t kFreedExtentsPerYield = 1 << 17;
 

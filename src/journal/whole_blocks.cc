@@ -7,50 +7,51 @@
 namespace tierswap {
 namespace {
 
-// Calls `visit` with the offset and the bytes of each part that lies within one block.
-void for_each_part(uint64_t offset, ByteView bytes, auto visit) {
-  while (!bytes.empty()) {
-    const ByteView part = bytes.substr(0, kBlockSize - offset % kBlockSize);
-    visit(offset, part);
-    offset += part.size();
-    bytes.remove_prefix(part.size());
+using Blocks = std::map<uint64_t, Bytes>;  // By their offsets.
+
+void copy_into(Blocks& blocks, uint64_t offset, ByteView bytes) {
+  for (auto at = blocks.lower_bound(block_of(offset));
+       at != blocks.end() && at->first < offset + bytes.size(); ++at) {
+    const uint64_t from = std::max(offset, at->first);
+    bytes.copy(&at->second[from - at->first], at->first + kBlockSize - from, from - offset);
   }
+}
+
+// Each end of the write that lies within a block grows by the rest of that block, which leaves
+// `blocks`. If an earlier write has taken the block, the end is cut back instead.
+void align(NvmWrite& write, Blocks& blocks) {
+  const uint64_t end = write.offset + write.data.size();
+  if (write.offset % kBlockSize == 0 && end % kBlockSize == 0) return;
+  const auto take_block_around = [&](uint64_t offset) {
+    const auto block =
+        offset % kBlockSize == 0 ? Blocks::node_type() : blocks.extract(block_of(offset));
+    return block ? std::move(block.mapped()) : Bytes();
+  };
+  const uint64_t middle = round_up(write.offset, kBlockSize);
+  Bytes whole = take_block_around(write.offset);
+  const uint64_t offset = middle - whole.size();
+  whole.reserve(round_up(end, kBlockSize) - offset);
+  if (middle < block_of(end))
+    whole.append(write.data, middle - write.offset, block_of(end) - middle);
+  whole += take_block_around(end);
+  write = {offset, std::move(whole)};
 }
 
 }  // namespace
 
-std::vector<NvmWrite> in_whole_blocks(std::span<const NvmWrite> writes,
+std::vector<NvmWrite> in_whole_blocks(std::vector<NvmWrite> writes,
                                       std::span<const Surroundings> surroundings) {
-  std::map<uint64_t, Bytes> blocks;
+  Blocks partial;
   for (const NvmWrite& write : writes) {
-    for_each_part(write.offset, write.data, [&](uint64_t at, ByteView) {
-      blocks.try_emplace(block_of(at), kBlockSize, '\0');
-    });
+    for (const uint64_t end : {write.offset, write.offset + write.data.size()}) {
+      if (end % kBlockSize != 0) partial.try_emplace(block_of(end), kBlockSize, '\0');
+    }
   }
-  const auto copy_in = [&](uint64_t at, ByteView part) {
-    const auto block = blocks.find(block_of(at));
-    if (block != blocks.end()) block->second.replace(at % kBlockSize, part.size(), part);
-  };
-  for (const Surroundings& known : surroundings) for_each_part(known.offset, *known.bytes, copy_in);
-  for (const NvmWrite& write : writes) for_each_part(write.offset, write.data, copy_in);
-
-  std::vector<NvmWrite> whole;
-  for (auto& [offset, block] : blocks) whole.push_back({offset, std::move(block)});
-  return whole;
-}
-
-Task<std::vector<NvmWrite>> without_unreadable_blocks(Nvm& nvm, std::vector<NvmWrite> writes) {
-  std::vector<NvmWrite> parts;
-  for (const NvmWrite& write : writes) {
-    for_each_part(write.offset, write.data,
-                  [&](uint64_t at, ByteView part) { parts.push_back({at, Bytes(part)}); });
-  }
-  std::vector<NvmWrite> kept;
-  for (NvmWrite& part : parts) {
-    if (part.data.size() == kBlockSize || co_await nvm.read(block_of(part.offset), kBlockSize))
-      kept.push_back(std::move(part));
-  }
-  co_return kept;
+  for (const Surroundings& known : surroundings) copy_into(partial, known.offset, *known.bytes);
+  for (const NvmWrite& write : writes) copy_into(partial, write.offset, write.data);
+  for (NvmWrite& write : writes) align(write, partial);
+  std::erase_if(writes, [](const NvmWrite& write) { return write.data.empty(); });
+  return writes;
 }
 
 }  // namespace tierswap

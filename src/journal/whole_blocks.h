@@ -1,13 +1,10 @@
-// A device cannot write part of a block that it cannot read, and neither can the page cache. Such a
-// write fails, and is then made again with whole blocks. That mends the block.
-//
-// The rest of a block may hold live bytes, which may be readable again later. So whoever writes
-// beside live bytes keeps them in memory, and hands them in with the write.
+// To change part of a block, the page cache or a device with large sectors must read the rest, and
+// nothing checks that read. It may also fail. So the journal writes only whole blocks, and whoever
+// writes beside live bytes keeps a verified copy of them in memory, and hands it in with the write.
 #pragma once
 
 #include <memory>
 
-#include "base/task.h"
 #include "io/nvm.h"
 
 namespace tierswap {
@@ -18,12 +15,9 @@ struct Surroundings {
   std::shared_ptr<const Bytes> bytes;
 };
 
-// Bytes that are in neither list become zeros.
-std::vector<NvmWrite> in_whole_blocks(std::span<const NvmWrite> writes,
+// Bytes that are in neither list become zeros. A block that several writes share goes with the
+// first of them.
+std::vector<NvmWrite> in_whole_blocks(std::vector<NvmWrite> writes,
                                       std::span<const Surroundings> surroundings);
-
-// For writes that only repeat what the disk has. It leaves out each part of a block that cannot be
-// read.
-Task<std::vector<NvmWrite>> without_unreadable_blocks(Nvm& nvm, std::vector<NvmWrite> writes);
 
 }  // namespace tierswap

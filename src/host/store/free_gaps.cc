@@ -6,8 +6,7 @@ namespace tierswap {
 
 SectorEdges Gap::edges_for(uint32_t length) const {
   const bool reaches_last_sector = round_up(begin + length, kSectorSize) >= end;
-  return {before, reaches_last_sector ? ByteView(after) : ByteView(),
-          round_up(begin + length, kBlockSize) <= end};
+  return {before, reaches_last_sector ? ByteView(after) : ByteView()};
 }
 
 void Gap::fill(ByteView record) {

@@ -5,7 +5,7 @@
 // sector, to write them again. Invariant: no two gaps share a sector. Otherwise filling one would
 // put back the old bytes of the other.
 //
-// It also keeps its first and its last block whole, in case the device can no longer read them: see
+// It also keeps its first and its last block whole, since the journal writes nothing smaller: see
 // journal/whole_blocks.h. Gaps that meet in a block share one copy of it.
 #pragma once
 

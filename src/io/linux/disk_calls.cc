@@ -116,14 +116,6 @@ class Ring {
   bool is_open_ = exists_;
 };
 
-// Writing part of a block that is not in the kernel's cache would wait for a read of the rest.
-void pad_last_block(Run& run) {
-  static std::array<char, kPageSize> zeros{};
-  const uint64_t length = round_up(run.end, kPageSize) - run.end;
-  if (length > 0) run.parts.push_back({zeros.data(), length});
-  run.end += length;
-}
-
 }  // namespace
 
 SectorBuffer::SectorBuffer(uint64_t offset, uint64_t length, uint64_t sector_size)
@@ -171,7 +163,7 @@ std::expected<std::vector<NvmWrite>, int> in_large_sectors(int file,
   // Of each large sector, the small ones whose present bytes do not matter.
   std::map<uint64_t, std::bitset<kPageSize / kSectorSize>> covered;
   for (const NvmWrite& write : writes) {
-    const uint64_t end = round_up(write.offset + write.data.size(), write.may_pad ? kPageSize : 1);
+    const uint64_t end = write.offset + write.data.size();
     for (uint64_t at = write.offset; at < end; at += kSectorSize)
       covered[at - at % kPageSize].set(at % kPageSize / kSectorSize);
   }
@@ -218,7 +210,6 @@ int write_all(int file, std::span<const NvmWrite> writes, bool direct) {
     }
     runs.back().parts.push_back({bytes.data(), bytes.size()});
     runs.back().end += bytes.size();
-    if (write.may_pad && !direct) pad_last_block(runs.back());
   }
   // A direct write returns only once the device has it, and a commit that fills gaps has one for
   // each page.

@@ -231,6 +231,26 @@ TEST(DamagedDisk, AMoveWhoseRecordsAreBothUnreadableAtTheStartKeepsTheGoodOne) {
   }
 }
 
+// Wrong bytes prove no more than a read error does, at the start or after it.
+TEST(DamagedDisk, NorIsEitherRecordOfAMoveGivenUpWhileBothAreMisread) {
+  for (const bool is_torn : {true, false}) {
+    for (const auto at_start : {Disk::Misread::fails, Disk::Misread::wrong_bytes}) {
+      Script script;
+      const Move move = lose_power_after_an_evacuation(script);
+      Disk& disk = script.host.computer().disk;
+      const std::array sectors = {middle_of(move.from), middle_of(move.to)};
+      disk.flip_bit(sectors[is_torn ? 1 : 0]);
+      for (const uint64_t sector : sectors) disk.misread(sector, at_start);
+      script.host.start();
+      ASSERT_TRUE(script.host_comes_back());
+      for (const uint64_t sector : sectors) disk.misread(sector, Disk::Misread::wrong_bytes);
+      script.world.run_for(10s);
+      for (const uint64_t sector : sectors) disk.read_right_again(sector);
+      script.heal_and_read();
+    }
+  }
+}
+
 TEST(DamagedDisk, APageThatTheLastCommitPromotedToABadSectorReturnsToThePool) {
   Script script(1, 1, "heat");
   script.world.run_for(15s);

@@ -10,8 +10,7 @@ namespace {
 
 Occupied bytes_at(PageLocation location) { return {location.offset(), location.length()}; }
 
-// A gap writes its neighbours' bytes again, so it keeps away from those that may have been misread.
-// A device may also rewrite a whole block to change one sector of it.
+// A gap writes the rest of its blocks again, so it keeps away from any that may have been misread.
 Occupied blocks_around(PageLocation location) {
   const uint32_t first = location.offset() - location.offset() % kBlockSize;
   return {first, static_cast<uint32_t>(round_up(location.offset() + location.length(), kBlockSize) -
@@ -162,6 +161,7 @@ Task<> Cleaner::check_records(Sweep& sweep) {
     if (authentic[i++]) {
       sweep.intact.push_back(record);
     } else {
+      local_.note_bad_read(id);
       sweep.suspect.push_back(record.from.location);
       co_await reread(record, sweep);
     }
@@ -175,11 +175,11 @@ bool Cleaner::has_stayed_closed(const Victim& victim) const {
   return closed && closed->close_sequence == victim.close_sequence;
 }
 
-// Reads the record again, since the extent may have been reused during the first read. If it is
+// Reads the record again, since it may have been misread, or its extent reused meanwhile. If it is
 // still bad it stays where it is: the device may return the right bytes later, and a copy of the
 // wrong ones never would.
 Task<> Cleaner::reread(MovedRecord& record, Sweep& sweep) {
-  const Result<Bytes> again = co_await local_.read(record.from.location);
+  const Result<Bytes> again = co_await local_.read_again(record.from.location);
   VmState* vm = if_unchanged(index_, record);
   if (!vm) co_return sweep.damaged.push_back(record);
   const Version version = record.from.version;

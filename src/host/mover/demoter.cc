@@ -285,13 +285,15 @@ Task<uint64_t> Demoter::store_in_pool(std::vector<MovedRecord> records, float mi
   co_return written;
 }
 
-// A record that fails its check is left to the cleaner.
+// A record that fails its check stays, for the next attempt or for the cleaner.
 Task<Done> Demoter::collect_cold(ExtentId extent, float min_warmth_to_stay, MoveBatch& batch) {
   const ByteView image = batch.keep(co_await local_.read(extent));
   const Time now = loop_.now();
   std::vector<MovedRecord> cold;
   YieldBudget yield_budget(loop_);
-  for (const MovedRecord& record : co_await live_by_headers(loop_, index_, extent, image)) {
+  const std::vector<MovedRecord> live = co_await live_by_headers(loop_, index_, extent, image);
+  if (bytes_of(live) < index_.live_bytes(extent)) local_.note_bad_read(extent);
+  for (const MovedRecord& record : live) {
     co_await yield_budget.step();
     VmState* vm = if_unchanged(index_, record);
     if (!vm || vm->table.is_in_guest(record.ref.page) || vm->departing.contains(record.ref.page))
@@ -304,7 +306,7 @@ Task<Done> Demoter::collect_cold(ExtentId extent, float min_warmth_to_stay, Move
   }
   const std::vector<bool> authentic = co_await are_authentic(loop_, index_, cold);
   for (size_t i = 0; i < cold.size(); ++i) {
-    if (authentic[i]) batch.records.push_back(cold[i]);
+    authentic[i] ? batch.records.push_back(cold[i]) : local_.note_bad_read(extent);
   }
   co_return {};
 }

@@ -22,10 +22,11 @@ pb::Request read_request(Serial segment, uint32_t offset, uint32_t length) {
   return request;
 }
 
-pb::Request read_request(const PoolReader::Wanted& wanted) {
+// A node's cache would only repeat a misread, so a retry asks for what its device has.
+pb::Request read_request(const PoolReader::Wanted& wanted, bool is_retry) {
   pb::Request request = read_request(wanted.segment, wanted.offset, wanted.length);
   request.mutable_read_segment()->set_wants_signature(wanted.must_be_signed);
-  request.mutable_read_segment()->set_uncached(wanted.is_uncached);
+  request.mutable_read_segment()->set_uncached(wanted.is_uncached || is_retry);
   return request;
 }
 
@@ -48,7 +49,7 @@ struct PoolReader::Search {
   std::map<PoolNodeId, int>
       failures;  // By node: read errors in a row, with a miss counting as several.
   std::map<PoolNodeId, Time> failing_since;  // When the first of those was answered.
-  std::set<PoolNodeId> had_read_error;       // Among those.
+  std::set<PoolNodeId> may_recover;          // One of those was an error or wrong bytes.
   std::set<PoolNodeId> had_no_copy;          // At their last answer.
   std::set<PoolNodeId> had_bad_copy;         // Likewise: one that may yet read right.
   std::set<const Peer*> awaited;             // The connections on which a call is open.
@@ -126,13 +127,15 @@ void PoolReader::ask(Search& search, const Link& link) {
 Task<> PoolReader::ask_loop(Search& search, Link link) {
   const Wanted& wanted = search.wanted;
   Retry retry(loop_, tuning::kPoolReadRetry);
+  bool has_given_bytes = false;
   for (const PoolNodeId id = link->id(); link && !search.found; link = links_.find(id)) {
     const Time asked = loop_.now();
     search.awaited.insert(&search.peer_of(link));
     const Promise<pb::Reply> answered;
-    scope_.spawn(call(search.lane, link, read_request(wanted), answered));
+    scope_.spawn(call(search.lane, link, read_request(wanted, has_given_bytes), answered));
     const pb::Reply reply = co_await answered.future();
     search.awaited.erase(&search.peer_of(link));
+    has_given_bytes |= outcome(reply).has_value();
     if (outcome(reply)) search.lane.hedge_delay.note_answer(loop_.now() - asked);
     search.found = search.found || accepts(wanted, reply);
     if (!search.found && reply.has_more_variants() && !co_await try_variants(search, link)) {
@@ -170,7 +173,7 @@ bool PoolReader::accepts(const Wanted& wanted, const pb::Reply& reply) const {
 // The node keeps other versions of a bad block. Returns false if it fell silent before the last.
 Task<bool> PoolReader::try_variants(Search& search, Link link) {
   const Wanted& wanted = search.wanted;
-  pb::Request request = read_request(wanted);
+  pb::Request request = read_request(wanted, /*is_retry=*/true);
   for (uint32_t variant = 1; variant < kMaxVariantsOfRead && !search.found; ++variant) {
     rare_path<"host: a pool read tries another version of a bad block">();
     request.mutable_read_segment()->set_variant(variant);
@@ -206,17 +209,12 @@ void PoolReader::note_failure(Search& search, const Link& link, const pb::Reply&
   Time& failing_since = search.failing_since[link->id()];
   if (failed == 0) {
     failing_since = loop_.now();
-    search.had_read_error.erase(link->id());
+    search.may_recover.erase(link->id());
   }
   if (answered || failed_with(answered, Code::not_found)) {
     failed += tuning::kReadErrorsPerMiss;
   } else {
     failed = failed_with(answered, Code::corrupt) ? failed + 1 : 0;
-    search.had_read_error.insert(link->id());
-  }
-  if (search.had_read_error.contains(link->id()) &&
-      loop_.now() < failing_since + tuning::kMinUnreadableCopyTime) {
-    failed = std::min(failed, kFailuresBeforeLost - 1);
   }
   const Segment* segment = segments_.find(search.wanted.segment);
   const bool is_outdated = answered && segment && generation < segment->generation;
@@ -224,6 +222,12 @@ void PoolReader::note_failure(Search& search, const Link& link, const pb::Reply&
     search.had_bad_copy.erase(link->id());
   } else {
     search.had_bad_copy.insert(link->id());
+    search.may_recover.insert(link->id());
+  }
+  const bool is_first_failure = failed < 2 * tuning::kReadErrorsPerMiss;
+  if (search.may_recover.contains(link->id()) &&
+      loop_.now() < failing_since + tuning::kMinUnreadableCopyTime) {
+    failed = std::min(failed, kFailuresBeforeLost - 1);
   }
   if (!answered || !search.wanted.is_live()) return;
   if (is_outdated) {
@@ -232,9 +236,9 @@ void PoolReader::note_failure(Search& search, const Link& link, const pb::Reply&
   }
 
   rare_path<"host: a pool node returns wrong bytes">();
+  if (!is_first_failure) return;
   ++corrupt_reads_;
-  if (failed < 2 * tuning::kReadErrorsPerMiss)
-    scope_.spawn(report_suspect(links_, link, search.wanted.segment));
+  scope_.spawn(report_suspect(links_, link, search.wanted.segment));
 }
 
 // A member that this shard has not heard of may hold the last copy, so the list of members is read

@@ -10,16 +10,13 @@
 namespace tierswap {
 namespace {
 
-enum class Record : uint8_t { right, wrong, unreadable };
-
-Task<Record> check(Index& index, LocalLog& local, PageRef page, PageEntry entry) {
+Task<bool> reads_right(Index& index, LocalLog& local, PageRef page, PageEntry entry) {
   for (int attempt = 0; attempt < tuning::kCorruptRecordAttempts; ++attempt) {
-    const Result<Bytes> bytes = co_await local.read(entry.location);
-    if (!bytes) co_return Record::unreadable;
+    const Result<Bytes> bytes = co_await local.read_again(entry.location);
     VmState* vm = index.find(page.vm);
-    if (vm && vm->cipher.open(page.page, entry.version, *bytes)) co_return Record::right;
+    if (bytes && vm && vm->cipher.open(page.page, entry.version, *bytes)) co_return true;
   }
-  co_return Record::wrong;
+  co_return false;
 }
 
 // The pool keeps a segment for as long as the index has it.
@@ -37,14 +34,14 @@ Task<Result<std::set<ExtentId>>> keep_former_records(Machine machine, Index& ind
     if (!from.location.is_stored() || from.version != to.version) continue;
     VmState* vm = index.find(page.vm);
     if (!vm || vm->table.get(page.page) != to) continue;
-    const Record written = co_await check(index, local, page, to);
-    if (written == Record::right) continue;
+    if (co_await reads_right(index, local, page, to)) continue;
     if (!is_still_there(index, from)) continue;
 
     const bool can_return =
-        from.location.in_pool() || co_await check(index, local, page, from) == Record::right;
-    // If neither record of a move can be read just now, either may be the only good one.
-    if (!can_return && written == Record::unreadable) {
+        from.location.in_pool() || co_await reads_right(index, local, page, from);
+    // If neither record of a move reads right just now, either may be the only good one.
+    if (!can_return) {
+      if (!co_await answers_reads(machine.nvm)) co_return refuse_unreadable_disk();
       spdlog::warn("the last commit moved a page, and neither of its records reads right");
       pb::HostChange change;
       add_fallback(change, page, from);
@@ -54,13 +51,9 @@ Task<Result<std::set<ExtentId>>> keep_former_records(Machine machine, Index& ind
         if (earlier.location.is_local()) extents.insert(earlier.location.extent());
       }
       index_writer.append(change);
-    } else if (can_return) {
+    } else {
       spdlog::warn("the last commit moved a page to a bad record; it returns to its former place");
       index_writer.set_entry(*vm, page.page, from);
-    } else {
-      // The cleaner may have rebuilt the record from DRAM, so the new one is the better hope.
-      if (!co_await answers_reads(machine.nvm)) co_return refuse_unreadable_disk();
-      continue;
     }
     if (from.location.is_local()) extents.insert(from.location.extent());
   }
@@ -93,17 +86,19 @@ Task<bool> DoubtResolver::resolve(PageRef page) {
   }
 }
 
-// The latest record that reads right is kept. Any change of the page drops its fallbacks, so
-// while they are there, the page has the entry that was checked, and its VM exists.
+// The latest record that reads right is kept, and none is given up for a local one that does not.
+// Any change of the page drops its fallbacks, so while they are there, the page has the entry that
+// was checked, and its VM exists.
 Task<> DoubtResolver::try_to_resolve(PageRef page) {
   if (!is_in_doubt(page)) co_return;
   PageEntry current = index_.find(page.vm)->table.get(page.page);
-  for (const PageEntry former : index_.fallbacks_of(page)) {
-    const Record record = co_await check(index_, local_, page, current);
-    if (record == Record::unreadable || !is_in_doubt(page)) co_return;
-    if (record == Record::right) break;
+  const std::vector<PageEntry> fallbacks = index_.fallbacks_of(page);
+  for (auto former = fallbacks.begin(); current.location.is_local(); current = *former++) {
+    const bool is_right = co_await reads_right(index_, local_, page, current);
+    if (!is_in_doubt(page)) co_return;
+    if (is_right) break;
+    if (former == fallbacks.end()) co_return;
     rare_path<"host: a write in doubt turns out to be torn">();
-    current = former;
   }
   if (VmState& vm = *index_.find(page.vm); !vm.table.is_busy(page.page))
     index_writer_.set_entry(vm, page.page, current);

@@ -1,9 +1,9 @@
 // What a host does about a page that the last commit before a start moved to a bad record. The
 // former record has the same contents, and is still there. See journal/215.
 //
-// If the former record is good, the page returns to it at once. If neither can be read, the page is
+// If the former record is good, the page returns to it at once. If neither reads right, the page is
 // in doubt: the index keeps the former entry as the page's fallback, and the page is an error until
-// the new record can be read. A commit that gave a page new contents is never undone.
+// one of them does. A commit that gave a page new contents is never undone.
 #pragma once
 
 #include <atomic>
@@ -18,8 +18,8 @@ namespace tierswap {
 Task<Result<std::set<ExtentId>>> keep_former_records(Machine machine, Index& index,
                                                      IndexWriter& index_writer, LocalLog& local);
 
-// Ends the doubt about each page that has a fallback, as soon as its new record can be read. The
-// shard owns one, and only the shard's loop may use it.
+// Ends the doubt about each page that has a fallback, as soon as one of its records reads right.
+// The shard owns one, and only the shard's loop may use it.
 class DoubtResolver {
  public:
   DoubtResolver(Loop& loop, Index& index, IndexWriter& index_writer, LocalLog& local);

@@ -254,10 +254,21 @@ Future<Result<Bytes>> LocalLog::read(PageLocation location) {
   return nvm_.read(offset_of(location), location.length());
 }
 
+Future<Result<Bytes>> LocalLog::read_again(PageLocation location) {
+  return nvm_.read_again(offset_of(location), location.length());
+}
+
+void LocalLog::note_bad_read(ExtentId extent) {
+  if (const auto found = positions_.find(extent); found != positions_.end())
+    closed_[found->second].has_read_badly = true;
+}
+
 Task<Bytes> LocalLog::read(ExtentId extent) {
-  Salvaged image = co_await salvage(nvm_, journal_.offset_of(extent), extent_bytes());
+  const Extent* closed = find_closed(extent);
+  const auto how = closed && closed->has_read_badly ? &Nvm::read_again : &Nvm::read;
+  Salvaged image = co_await salvage(nvm_, journal_.offset_of(extent), extent_bytes(), how);
   bool fails = image.unreadable.size() == extent_bytes() / kSectorSize;
-  if (fails) fails = !(co_await nvm_.read(0, kBlockSize)).has_value();
+  if (fails) fails = !(co_await nvm_.read_uncached(0, kBlockSize)).has_value();
   fails_every_read_ = fails;
   co_return std::move(image.bytes);
 }

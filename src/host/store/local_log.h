@@ -44,6 +44,7 @@ class LocalLog {
     uint64_t close_sequence = 0;  // How many extents were closed before this one.
     uint32_t records = 0;         // How many `sample` was drawn from.
     std::vector<PageRef> sample;  // Of its pages, so that their heat can be judged without a read.
+    bool has_read_badly = false;
   };
 
   // What the cleaner should provide next.
@@ -82,7 +83,10 @@ class LocalLog {
   bool close_if_useless();
 
   Future<Result<Bytes>> read(PageLocation location);
+  Future<Result<Bytes>> read_again(PageLocation location);  // From the device.
   Task<Bytes> read(ExtentId extent);
+  // A record in what that returned is bad. Later reads of the closed extent go to the device.
+  void note_bad_read(ExtentId extent);
   // Whether the last read of an extent got nothing, and the disk's first block failed as well.
   bool fails_every_read() const { return fails_every_read_; }
   // Any thread may call these two.

@@ -36,16 +36,14 @@ void open_all(const VmState& vm, std::span<PageCopy> copies, std::span<const Nvm
 
 Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEntry entry) {
   const Time earliest_error = loop_.now() + tuning::kMinUnreadableRecordTime;
-  bool has_failed = false;  // The device is in trouble, which may pass, whatever it returns next.
   for (Retry retry(loop_, tuning::kUnreadableRecordRetry);; co_await retry.wait()) {
-    const auto record = co_await local_.read(entry.location);
+    const auto record = co_await (retry.attempts() == 1 ? local_.read(entry.location)
+                                                        : local_.read_again(entry.location));
     auto contents = record ? open_own(vm, page, entry.version, *record) : std::nullopt;
     if (contents) co_return std::move(*contents);
     if (vm.table.get(page) != entry) co_return fail(Code::not_found);  // The extent was reused.
     if (retry.attempts() == 1) ++corrupt_reads_;
-    const bool is_hopeless = retry.is_exhausted() && loop_.now() >= earliest_error;
-    has_failed |= !record;
-    if (has_failed ? is_hopeless : retry.attempts() >= tuning::kCorruptRecordAttempts) break;
+    if (retry.is_exhausted() && loop_.now() >= earliest_error) break;
   }
   rare_path<"host: a local record is corrupt">();
   co_return fail(Code::corrupt, "the page's record on local NVM is corrupt or unreadable");

@@ -72,14 +72,14 @@ constexpr Duration kPoolPageReadTimeout = 6s;
 // An unchanged page whose pool copy has not been read back by then is written again. A bad copy
 // holds up the other victims of its batch for this long.
 constexpr Duration kPoolCopyCheckTimeout = 250ms;
-// A device error may be transient, and giving up fails a swap disk's read. So an unreadable record
-// is tried this often, with a growing delay, for about 2 s in all. Attempts are counted instead of
-// timed, so that a pause of the process or a jump of its clock uses up few.
+// A device error may be transient, and giving up fails a swap disk's read. So a record that does
+// not read right is tried this often, with a growing delay, for about 2 s in all. Attempts are
+// counted instead of timed, so that a pause of the process or a jump of its clock uses up few.
 constexpr RetryPolicy kUnreadableRecordRetry{.delay = 1ms, .max_delay = 35ms, .max_attempts = 66};
 // The delays are random, so the attempts alone may end too soon for this promise.
 constexpr Duration kMinUnreadableRecordTime = 2s;
 
-// A record that reads but fails authentication is tried this often.
+// Each record of a page that has just been moved is tried this often, before the other is.
 constexpr int kCorruptRecordAttempts = 3;
 // A record that is in doubt is also read unasked. The delay grows, since a device can take seconds
 // over a sector that stays bad.

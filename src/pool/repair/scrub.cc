@@ -120,7 +120,7 @@ Task<Completion> Scrub::complete_later_copy(SegmentKey key, pb::PutSegment& late
     const ByteRange range = store_.range_of(segment, block);
     versions[range.offset].insert(own->data().substr(range.offset, range.length));
     for (uint32_t number = 1; number <= segment.variants_of(block); ++number) {
-      const auto variant = co_await store_.salvage(key, range, Cache::may_answer, number);
+      const auto variant = co_await store_.salvage(key, range, Cache::bypassed, number);
       if (!variant) co_return std::nullopt;
       versions[range.offset].insert(*variant);
     }
@@ -266,7 +266,14 @@ Task<> Scrub::suspect_loop() {
     }
     while (!suspects_.empty()) {
       const SegmentKey key = *suspects_.begin();
-      if (failed_with(co_await read_verified(key, Cache::bypassed), Code::not_found)) {
+      const auto read = co_await read_verified(key, Cache::bypassed);
+      // Where the device is right, the bad bytes that somebody has met may be in the cache.
+      const StoredSegment* segment = read ? store_.find(key) : nullptr;
+      for (size_t block = 0; segment && block < segment->blocks.size(); ++block) {
+        if (!touches_a_hole(*read, store_.range_of(*segment, block)))
+          store_.forget_cached(*segment, block);
+      }
+      if (failed_with(read, Code::not_found)) {
         damaged_.erase(key);
         first_varied_in_.erase(key);
         holes_.erase(key);
@@ -298,8 +305,9 @@ Task<Result<pb::PutSegment>> Scrub::read_verified(SegmentKey key, Cache cache) {
     const auto [offset, length] = store_.range_of(segment, block);
     if (read && SegmentStore::is_right(segment, block, ByteView(data).substr(offset, length)))
       continue;
+    if (read && cache == Cache::may_answer) store_.forget_cached(segment, block);
     // A failed read of the whole says nothing about this block, and a bad read may not repeat.
-    const auto own = co_await store_.salvage(key, {offset, length}, cache);
+    const auto own = co_await store_.salvage(key, {offset, length}, Cache::bypassed);
     if (!own) co_return fail(own);
     data.replace(offset, length, *own);
     if (!SegmentStore::is_right(segment, block, *own)) bad_blocks.push_back(block);
@@ -319,7 +327,7 @@ Task<Result<pb::PutSegment>> Scrub::read_verified(SegmentKey key, Cache cache) {
     }
     *copy.add_holes() = hole_at({offset, length}, segment.blocks[block].checksum);
     for (uint32_t number = 1; number <= segment.variants_of(block); ++number) {
-      auto variant = co_await store_.salvage(key, {offset, length}, cache, number);
+      auto variant = co_await store_.salvage(key, {offset, length}, Cache::bypassed, number);
       if (!variant) co_return fail(variant);
       if (segment.variant_of(block, number)->former)
         *variant = with_present_slots(data, segment.slots, {offset, length}, *variant);
@@ -476,6 +484,7 @@ Task<pb::Reply> Scrub::read_from(PoolNodeId peer, SegmentKey key, ByteRange rang
   read.set_offset(range.offset);
   read.set_length(range.length);
   read.set_variant(variant);
+  read.set_uncached(true);
   pb::Reply reply = co_await peers_.call(peer, request);  // The peer notices its own bad sectors.
   read.set_salvage(true);
   if (failed_with(outcome(reply), Code::corrupt)) reply = co_await peers_.call(peer, request);

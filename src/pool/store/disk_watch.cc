@@ -8,7 +8,7 @@ namespace tierswap {
 
 std::string DiskWatch::fault() const {
   if (syncs_hang()) return "does not finish a write";
-  if (hangs_.has_hung(store_.reading_since())) return "does not finish a read";
+  if (hangs_.has_hung(store_.reads().turn_began())) return "does not finish a read";
   if (!reads_fail_) return "";
   return has_relapsed_ ? "fails again and again" : "fails every read";
 }
@@ -26,8 +26,9 @@ Task<> DiskWatch::probe_loop() {
     co_await loop_.sleep(tuning::kDiskProbeInterval);
     const Time began = loop_.now();
     failures = co_await can_read() ? 0 : failures + 1;
-    // A read that ends after every caller has given up does not show that the disk works.
-    note_probe(hangs_.has_hung(began) || failures >= tuning::kFailedDiskProbes, failures > 0);
+    // A read that by itself outlasts every caller does not show that the disk works.
+    const Time turn_began = std::max(began, store_.reads().last_ended_turn_began());
+    note_probe(hangs_.has_hung(turn_began) || failures >= tuning::kFailedDiskProbes, failures > 0);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "pool/store/segment_reader.h"
 
+#include "base/deferred.h"
 #include "base/rare_path.h"
 #include "pool/store/tuning.h"
 
@@ -14,9 +15,9 @@ Task<std::optional<pb::Reply>> SegmentReader::try_read(const pb::Request& reques
   const std::optional<Place> place = locate(request);
   if (!place) co_return std::nullopt;
   using enum Nvm::Cache;
-  const Promise<Result<Bytes>> done;
-  scope_.spawn(read_in_time(place->runs, read.uncached() ? bypassed : may_answer, done));
-  Result<Bytes> data = co_await done.future();
+  const SegmentKey key{OwnerId{request.owner()}, decode(read.name())};
+  Result<Bytes> data = co_await read_in_time(
+      {key, place->segment.generation, place->runs, read.uncached() ? bypassed : may_answer});
   if (!data) co_return std::nullopt;
   // Its extents may hold another owner's bytes by now.
   if (const std::optional<Place> now = locate(request); !now || now->runs != place->runs) {
@@ -31,13 +32,18 @@ Task<std::optional<pb::Reply>> SegmentReader::try_read(const pb::Request& reques
 }
 
 // The loop then makes the read again, and if it hangs there too, takes the disk for failed.
-Task<> SegmentReader::read_in_time(std::vector<ByteRange> runs, Nvm::Cache cache,
-                                   Promise<Result<Bytes>> done) {
-  const TimerId timeout =
-      loop_.at(loop_.now() + tuning::kReadOffLoopTimeout, [done] { done.set(fail(Code::io)); });
-  Result<Bytes> data = co_await read_each(reader_, runs, cache);
-  loop_.cancel(timeout);
-  done.set(std::move(data));
+Task<Result<Bytes>> SegmentReader::read_in_time(SegmentReadQueue::Read wanted) {
+  const Promise<Result<Bytes>> done;
+  TimerId timer{};
+  const std::function<void()> check = [&] {
+    const Time limit = reads_.turn_began() + tuning::kReadOffLoopTimeout;
+    if (loop_.now() >= limit) return loop_.post([done] { done.set(fail(Code::io)); });
+    timer = loop_.at(limit, std::cref(check));
+  };
+  timer = loop_.at(loop_.now() + tuning::kReadOffLoopTimeout, std::cref(check));
+  const Deferred ended([&] { loop_.cancel(timer); });
+  reads_.read(std::move(wanted), done);
+  co_return co_await done.future();
 }
 
 std::optional<SegmentReader::Place> SegmentReader::locate(const pb::Request& request) const {

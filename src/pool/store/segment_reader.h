@@ -13,7 +13,15 @@ namespace tierswap {
 class SegmentReader {
  public:
   SegmentReader(Loop& loop, const PoolState& state, const SegmentStore& store, Nvm::Reader reader)
-      : loop_(loop), state_(state), store_(store), reader_(std::move(reader)) {}
+      : loop_(loop),
+        state_(state),
+        store_(store),
+        reads_(
+            loop,
+            [reader = std::move(reader)](const SegmentReadQueue::Read& it) {
+              return read_each(reader, it.runs, it.cache);
+            },
+            &store.reads()) {}
 
   // Only once the journal has been opened. The caller must be the request's owner.
   Task<std::optional<pb::Reply>> try_read(const pb::Request& request);
@@ -25,13 +33,12 @@ class SegmentReader {
   };
 
   std::optional<Place> locate(const pb::Request& request) const;
-  Task<> read_in_time(std::vector<ByteRange> runs, Nvm::Cache cache, Promise<Result<Bytes>> done);
+  Task<Result<Bytes>> read_in_time(SegmentReadQueue::Read wanted);
 
   Loop& loop_;
   const PoolState& state_;
   const SegmentStore& store_;
-  const Nvm::Reader reader_;
-  Scope scope_;
+  SegmentReadQueue reads_;
 };
 
 }  // namespace tierswap

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/deferred.h"
 #include "base/limits.h"
 #include "io/salvage.h"
 #include "pool/store/changes.h"
@@ -23,7 +22,7 @@ bool is_block_of_some_node(const pb::Hole& hole, uint64_t segment_bytes) {
   return false;
 }
 
-// Linux reads a disk block before it changes part of it, so that would fail on an unreadable one.
+// The journal writes whole blocks.
 NewBlock new_block(ByteView data) {
   NewBlock block;
   block.padded.reserve(round_up(data.size(), kBlockSize));
@@ -248,9 +247,9 @@ Task<Result<Bytes>> SegmentStore::read(SegmentKey key, ByteRange range, Cache ca
   }
   const std::vector<ByteRange> runs = on_disk(*segment, range, variant);
   const StoredSegment mask{.masked = segment->masked};
-  const auto begun = reads_begun_.insert(reads_begun_.end(), loop_.now());
-  const Deferred ended([&] { reads_begun_.erase(begun); });
-  Result<Bytes> data = co_await nvm_.read_ranges(runs, cache);
+  const Promise<Result<Bytes>> done;
+  reads_.read({key, segment->generation, runs, cache}, done);
+  Result<Bytes> data = co_await done.future();
   if (!data) co_return fail(Code::corrupt, data.error().message);
   // If it was dropped meanwhile, its extents may hold another owner's bytes by now.
   segment = find(key);
@@ -326,6 +325,10 @@ Task<Result<Bytes>> SegmentStore::salvage(SegmentKey key, ByteRange range, Cache
   if (!segment || on_disk(*segment, range, variant) != runs) co_return fail(Code::not_found);
   segment->apply_mask(range.offset, data);
   co_return data;
+}
+
+void SegmentStore::forget_cached(const StoredSegment& segment, size_t block) {
+  for (const ByteRange run : on_disk(segment, range_of(segment, block))) nvm_.forget_cached(run);
 }
 
 bool SegmentStore::is_right(const StoredSegment& segment, size_t block, ByteView data) {

@@ -5,11 +5,11 @@
 // counts as used from when it is added until its drop is durable. Dropping needs no space.
 #pragma once
 
-#include <list>
 #include <set>
 
 #include "format/messages.pb.h"
 #include "pool/store/pool_state.h"
+#include "pool/store/read_queue.h"
 #include "pool/store/signature_samples.h"
 
 namespace tierswap {
@@ -76,8 +76,7 @@ class SegmentStore {
   // The earliest generation that such a read has bytes of.
   StoredSegment::Former origin(const StoredSegment& segment, ByteRange range,
                                uint32_t variant) const;
-  // When the oldest read() that has not returned began.
-  Time reading_since() const { return reads_begun_.empty() ? kNever : reads_begun_.front(); }
+  const SegmentReadQueue& reads() const { return reads_; }  // Those of read().
 
   // For checking and mending, block by block. The segment must be one that find() finds.
   ByteRange range_of(const StoredSegment& segment, size_t block) const;
@@ -85,6 +84,8 @@ class SegmentStore {
   // with a sector.
   Task<Result<Bytes>> salvage(SegmentKey key, ByteRange range, Cache cache = Cache::may_answer,
                               uint32_t variant = 0);
+  // So that the next reads of the block get what the device has.
+  void forget_cached(const StoredSegment& segment, size_t block);
   // Any thread may call this.
   std::vector<ByteRange> on_disk(const StoredSegment& segment, ByteRange range,
                                  uint32_t variant = 0) const;
@@ -129,12 +130,14 @@ class SegmentStore {
   std::set<SegmentKey> changing_;
   std::set<SegmentKey> changing_variants_;
   std::set<ExtentId> inherited_;  // Of copies that are being dropped, by their replacements.
-  std::list<Time> reads_begun_;
   std::map<OwnerId, Usage> usage_;
   uint64_t used_ = 0;
   uint64_t used_by_variants_ = 0;
   std::function<void(SegmentKey)> on_drop_;
   std::function<void(OwnerId)> on_use_changed_ = [](OwnerId) {};
+  SegmentReadQueue reads_{loop_, [this](const SegmentReadQueue::Read& it) {
+                            return nvm_.read_ranges(it.runs, it.cache);
+                          }};
 };
 
 }  // namespace tierswap

@@ -30,7 +30,8 @@ constexpr uint32_t kSignatureSamplesPerOwner = 16;
 constexpr Duration kSlowCommitTime = 500ms;
 // A read or a sync that takes this long counts as hung. No caller waits any longer for one.
 constexpr Duration kDiskHangsAfter = 10s;
-// After this long a connection's thread leaves a read to the loop, which watches for that.
+// If one read takes this long, a connection's thread leaves its reads to the loop, which watches
+// for that.
 constexpr Duration kReadOffLoopTimeout = 2s;
 // A probe of the disk reads a byte from up to so many places, and fails if none can be read. After
 // this many failures in a row, the disk has failed for longer than a host's read is tried.

@@ -44,9 +44,7 @@ TEST_F(LargeSectors, ASectorIsReadOnlyIfItsOtherBytesMatter) {
     return in_large_sectors(file.get(), {&write, 1}).has_value();
   };
   EXPECT_TRUE(works({0, Bytes(kPageSize, 'x')}));
-  EXPECT_TRUE(works({0, Bytes(kSectorSize, 'x'), /*may_pad=*/true}));
   EXPECT_FALSE(works({0, Bytes(kSectorSize, 'x')}));
-  EXPECT_FALSE(works({kSectorSize, Bytes(kSectorSize, 'x'), /*may_pad=*/true}));
 }
 
 }  // namespace

@@ -481,13 +481,26 @@ TEST(RunningJournal, ItsOwnDiskIsStillThereAtEachMomentOfACommit) {
   }
 }
 
+TEST(NewJournal, OpensAfterAPowerLossAtAnyPointOfItsFirstStart) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    JournalNode node(seed);
+    Journal& journal = node.journal.emplace(node.computer.machine(), node.state,
+                                            Journal::Options{"mine", node.extent_bytes});
+    ASSERT_TRUE(node.world.run(journal.open()));
+    Scope starting;
+    starting.spawn([](Journal& it) -> Task<> { co_await it.start(); }(journal));
+    node.world.run_for(seed * 1us);
+    node.computer.lose_power();
+    ASSERT_TRUE(node.open()) << seed;
+  }
+}
+
 TEST(NewJournal, OpensIfItsFirstWriteLeftOnlyTheStartMarks) {
   JournalNode node;
   sim::Image image = node.computer.disk.durable();
-  pb::Superblock superblock;
-  superblock.set_disk_bytes(node.computer.disk.size());
-  for (const Surroundings& mark : start_marks(superblock))
-    image.write(mark.offset, *mark.bytes + Bytes(kSectorSize - mark.bytes->size(), '\0'));
+  for (const uint64_t copy : {uint64_t{0}, kBlockSize, node.computer.disk.size() - kBlockSize})
+    image.write(copy + kSectorSize,
+                start_mark({}).substr(0, kSectorSize));  // Where 0.2.0 put them.
   node.computer.disk.restore(std::move(image));
   EXPECT_TRUE(node.open());
 }

@@ -3,6 +3,7 @@
 import errno
 import os
 import random
+import threading
 import time
 import unittest
 import zlib
@@ -10,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tests.harness.cluster import Cluster
-from tests.harness.nbd_client import PAGE, READ, NbdClient
+from tests.harness.nbd_client import PAGE, READ, NbdClient, header
 from tests.harness.processes import RECOVERY_S, run, wait_until
 
 SECTOR = 512
@@ -175,12 +176,15 @@ class UnmendableSegments(unittest.TestCase):
     def lost_pages(self):
         lost = set()
         with NbdClient(self.uri) as disk:
-            for page, contents in enumerate(self.contents):
-                try:
-                    self.assertTrue(disk.read(page * PAGE, PAGE) == contents, f"page {page} is wrong")
-                except OSError as error:
-                    self.assertEqual(error.errno, errno.EIO)
+            # All at once, since each lost page is tried for 2 s.
+            requests = b"".join(header(READ, page * PAGE, PAGE, cookie=page) for page in range(self.PAGES))
+            threading.Thread(target=disk.socket.sendall, args=[requests]).start()
+            for page, error in (disk.next_reply() for _ in range(self.PAGES)):
+                if error:
+                    self.assertEqual(error, errno.EIO)
                     lost.add(page)
+                else:
+                    self.assertTrue(disk.receive(PAGE) == self.contents[page], f"page {page} is wrong")
         return lost
 
     def test_the_good_records_beside_a_bad_one_outlast_every_disk_in_turn(self):

@@ -76,7 +76,9 @@ TEST_F(ForcedRemoval, OfARunningNodeSaysHowFarItIs) {
   spdlog::set_level(spdlog::level::info);
   auto& sinks = spdlog::default_logger()->sinks();
   sinks.push_back(std::make_shared<spdlog::sinks::ostream_sink_st>(said));
-  PoolServer& victim = node(0);
+  // A single batch has no progress to report.
+  PoolServer& victim = *std::ranges::max(cluster.pool(), {},
+                                         [](PoolServer* it) { return it->status().used_bytes(); });
   victim.expect_retirement();
   EXPECT_TRUE(remove(victim));
   sinks.pop_back();

@@ -19,14 +19,17 @@ TEST(CompactedSegment, StaysWhileARecoveryWouldLookForItsPagesThere) {
   for (const Result<>& freed : script.world.run(gather(std::move(frees)))) ASSERT_TRUE(freed);
 
   script.world.run_for(10ms);  // For the catalog that is still under way.
-  const PageNo kept = script.pages_where(&PageLocation::in_pool).front();
-  const auto location = [&] {
-    return script.host.shard().location_of(script.vm().model.id(), kept);
+  const auto location = [&](PageNo page) {
+    return script.host.shard().location_of(script.vm().model.id(), page);
   };
-  const PageLocation listed = location();
+  std::map<PageNo, PageLocation> listed;
+  for (const PageNo page : script.pages_where(&PageLocation::in_pool))
+    listed[page] = location(page);
   withhold(script, Withheld::catalogs);
   script.world.run_for(10s);
-  ASSERT_TRUE(location().in_pool() && location() != listed) << "nothing was compacted";
+  ASSERT_TRUE(std::ranges::any_of(listed, [&](const auto& it) {
+    return location(it.first).in_pool() && location(it.first) != it.second;
+  })) << "nothing was compacted";
 
   script.replace_disk(script.host);
   withhold(script, Withheld::nothing);

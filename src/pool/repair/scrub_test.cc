@@ -55,17 +55,13 @@ TEST_F(Scrubbing, TheDiskBlockInWhichASegmentEndsIsWrittenWhole) {
   const Bytes end = segment.substr(segment.size() - 64);
   sim::Disk& disk = pool.nodes[0].computer.disk;
   int writes = 0;
-  disk.on_write = [&](const NvmWrite& write) {
-    if (!write.data.contains(end)) return;
-    ++writes;
-    EXPECT_EQ(write.offset % kBlockSize, 0);
-    EXPECT_EQ(write.data.size() % kBlockSize, 0);
-  };
+  disk.on_write = [&](const NvmWrite& write) { writes += write.data.contains(end) ? 1 : 0; };
   ASSERT_TRUE(owner.put(0, 1, 2, segment.size()));
   disk.make_unreadable(disk.durable().read(0, disk.size()).find(end));
   pool.world.run_for(70s);
   EXPECT_EQ(owner.read(0, 2, 0, segment.size()), segment);
   EXPECT_EQ(writes, 2);
+  EXPECT_EQ(disk.partial_writes, 0);
 }
 
 TEST_F(Scrubbing, ABlockThatStaysBadWhenRewrittenGetsAnotherCopy) {

@@ -63,7 +63,7 @@ TEST_F(UnsealedCommit, AChangeToAVmIsSealedBeforeItIsApplied) {
 }
 
 // No other node has heard of a memory guest's commit, and the guest and the marker go with the
-// power. So the commit passes for torn, and the index names what its pages held before.
+// power. So it is sealed before it is acknowledged.
 struct UnsealedSwapOut : testing::Test, PagingHost {
   UnsealedSwapOut()
       : PagingHost({.dram_bytes = 0}, 1, 128, 128, {.dense = 1, .resident_pages = 32}) {}
@@ -98,6 +98,16 @@ TEST_F(UnsealedSwapOut, TheOlderPageIsNotReadEvenBeforeTheNextGuestAttaches) {
   world.run_for(10s);
   EXPECT_EQ(reading.size(), 1);
   EXPECT_EQ(dynamic_cast<CheckedSpace&>(space()).locate(0).version, Version::none);
+}
+
+TEST_F(UnsealedSwapOut, APowerLossAndABadSectorDoNotUndoIt) {
+  swap_out();
+  const auto location = [&] { return host.shard().location_of(guest(0).model.id(), 0); };
+  const PageLocation older = location();
+  swap_out_and_restart_on_a_bad_record();
+  guest(0).behavior.resident_pages = 0;  // No new guest frees the pages.
+  ASSERT_TRUE(world.run_until([&] { return host.serving(); }, 60s));
+  EXPECT_TRUE(location().is_local() && location() != older);
 }
 
 TEST_F(UnsealedSwapOut, TheNextGuestFindsZeros) {

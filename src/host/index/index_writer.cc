@@ -52,6 +52,9 @@ void IndexWriter::set_guest(VmState& vm, VmState::Guest guest) {
 // A disk that comes back may have counted swap-outs that the guest never heard of. So each
 // incarnation counts in a higher range, or those could pass for the ones that it lacks.
 void IndexWriter::count_swap_out(VmState& vm) {
+  // No other node records this commit before the guest gives up its page, and the rollback marker
+  // can be lost. So only a seal keeps later damage from passing for a tear.
+  journal_.seal_at_once();
   set_guest(vm, {vm.pending_guest.id, std::max(vm.pending_guest.swap_outs, swap_out_base()) + 1});
 }
 

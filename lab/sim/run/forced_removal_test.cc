@@ -87,7 +87,7 @@ TEST_F(ForcedRemoval, OfARunningNodeSaysHowFarItIs) {
 }
 
 // A drain waits for such a page to read right, or to be freed.
-TEST_F(ForcedRemoval, OfARunningNodeGivesUpAPageThatIsBadInBothCopies) {
+TEST_F(ForcedRemoval, GivesUpAPageThatIsBadInBothCopiesOnlyOnceTheNodeIsStopped) {
   const PageNo lost = page_with_two_copies();
   const std::vector<Copy> copies = copies_of(lost);
   const std::vector<PageNo> pages = pages_where(&PageLocation::in_pool);
@@ -97,6 +97,8 @@ TEST_F(ForcedRemoval, OfARunningNodeGivesUpAPageThatIsBadInBothCopies) {
     cluster.note_bad_sector(*copy.server);
   }
   world.run_for(80s);
+  EXPECT_TRUE(refusal_for(*copies[0].server).contains("stop it to give those up"));
+  copies[0].server->kill();
   copies[0].server->expect_retirement();
   ASSERT_TRUE(remove(*copies[0].server));
   copies[0].server->retire();

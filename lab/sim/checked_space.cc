@@ -148,7 +148,6 @@ class CheckedSpace::Write {
         !took && was_settled_ && model_.changes == changes_ && !space_.spec().is_memory();
     if (took) {
       model_.acknowledge(ticket_);
-      if (!is_free()) space_.model_.note_stored(page_);
     } else if (!is_free() && !model_.refuse(ticket_)) {
       violation("{}: a refused write was read", space_.name_of(page_));
     }
@@ -266,13 +265,9 @@ bool CheckedSpace::accept_guest(GuestClaim noted) {
       for (VmModel::Page& page : model_.pages) page.abandon(page.begin(kZeros));
     } else if (noted.swap_outs > 0) {
       violation("lost data: the guest of {} is refused its own pages", model_.spec.name());
-    } else if (model_.last_commit_may_be_damaged) {
-      for (const PageNo page : model_.pages_of_last_commit)
-        model_.pages[page].abandon(model_.pages[page].begin(kZeros));
     }
   }
   model_.disk_may_be_old &= !is_accepted;
-  model_.last_commit_may_be_damaged &= !is_accepted;
   model_.guest_checks_versions &= !is_accepted || claim().guest == noted.guest;
   return is_accepted;
 }

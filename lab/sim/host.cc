@@ -41,11 +41,7 @@ ShardOptions Host::options_for_this_start() const {
 
 Task<Result<>> Host::run_daemon() {
   const bool may_be_old = disk_went_back && !computer().rollback_marker.counter;
-  for (auto& [name, tenant] : tenants) {
-    tenant.model.disk_may_be_old |= may_be_old;
-    tenant.model.last_commit_may_be_damaged |=
-        has_bad_sector && !computer().rollback_marker.counter;
-  }
+  for (auto& [name, tenant] : tenants) tenant.model.disk_may_be_old |= may_be_old;
   may_lack_last_moves_ |= may_be_old;
   daemon_ = std::make_unique<Daemon>(*this, computer().machine());
   const Result<> started = co_await daemon_->shard.start();
@@ -239,7 +235,6 @@ Task<> Host::add_vm(pb::VmSpec spec, GuestBehavior behavior) {
   tenant.model.on_access = [this, vm = tenant.model.id()](PageNo page, Access access) {
     moves().on_access(vm, page, access);
   };
-  tenant.model.hosts_counter = [this] { return computer().rollback_marker.counter; };
   tenant.audit_memory = [this] { budget_audit.check(); };
   tenant.attach(daemon_->loop, opened);
 }

@@ -70,11 +70,6 @@ struct VmModel {
   VmId id() const { return VmId{spec.id()}; }
   // The guest and the model number only the pages that the guest uses.
   PageNo in_vm(PageNo page) const { return page * stride; }
-  void note_stored(PageNo page) {
-    if (std::exchange(last_commit, hosts_counter()) != hosts_counter())
-      pages_of_last_commit.clear();
-    pages_of_last_commit.push_back(page);
-  }
 
   const pb::VmSpec spec;  // As it was added.
   const uint32_t stride;
@@ -84,17 +79,11 @@ struct VmModel {
   uint64_t max_quota = min_quota;
   // The host's disk may have gone back unnoticed, since a memory guest last had its claim accepted.
   bool disk_may_be_old = false;
-  // The pages of the last commit that has stored any. If the disk has been damaged and the host has
-  // rebooted since, the next memory guest may find them gone. It may never find older contents.
-  std::optional<CommitCounter> last_commit;
-  std::vector<PageNo> pages_of_last_commit;
-  bool last_commit_may_be_damaged = false;
   // The pages' guest refuses old versions by itself, so its changes have waited for no catalog.
   bool guest_checks_versions = false;
   std::vector<Page> pages;
   AllowedFailures& allowed_failures;
   std::function<void(PageNo, Access)> on_access;
-  std::function<std::optional<CommitCounter>()> hosts_counter;
 };
 
 }  // namespace tierswap::sim

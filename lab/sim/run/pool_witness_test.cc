@@ -525,13 +525,32 @@ TEST(ThirdRecord, ACatalogThatTheHostCarriesGetsOneToo) {
 }
 
 // Node 3 cannot hear of the commit. With it, the two old disks could confirm each other.
+//
+// If etcd has recorded the drop before the pair had the new catalog, the old catalog is enough.
 TEST(ThirdRecord, TooFewThirdNodesDoNotStandInForEtcd) {
-  PairedHost run(1, 4);
-  run.node(3).kill();
-  run.pair_nodes_0_and_1();
-  run.lose_the_last_catalog({0, 1});
-  run.replace_disk(run.node(2), {});
-  run.expect_host_to_wait();
+  int waits = 0;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    PairedHost run(seed, 4);
+    const auto read_root = [&] {
+      pb::LedgerRoot root;
+      EXPECT_TRUE(
+          root.ParseFromString(run.world.run(run.cluster.registry.disk("host/0"))->ledger_root()));
+      return root;
+    };
+    run.node(3).kill();
+    run.pair_nodes_0_and_1();
+    run.lose_the_last_catalog({0, 1});
+    run.replace_disk(run.node(2), {});
+    const pb::LedgerRoot root = read_root();
+    if (decode(root.head().catalog_floor()) == decode(root.head().catalog())) {
+      run.expect_host_to_wait();
+      ++waits;
+    } else {
+      EXPECT_GT(root.dropped_versions_size(), 0);
+      run.expect_no_stale_page();
+    }
+  }
+  EXPECT_GT(waits, 0);
 }
 
 TEST(ThirdRecord, ASlowThirdNodeHoldsUpNoOverwrite) {

@@ -14,9 +14,11 @@ ddrescue stopped early on a full disk. The next lines padded the copy and named 
 
 The lines are [one chain](1004-x4-the-runbooks-copy-leaves-a-blank-disk.md), and nothing pads the copy. ddrescue writes zeros only for the sectors that it has tried and could not read. It also calls a copy finished when the drive has dropped out and failed every read, so it now gives up after 3,000 failed reads or 100 bad areas.
 
+A node also refuses a used file whose last superblock lies in a hole, however that was copied.
+
 ## Test
 
-`runbook_test.Copying` interrupts a copy, and copies from drives with a bad last block and with no answers past 2 MiB. It fails with the former page. The tester's script now passes.
+`runbook_test.Copying` interrupts a copy, and copies from drives with a bad last block and with no answers past 2 MiB. It also starts a host on a padded copy. It fails with the former page and daemon. The tester's script now passes.
 
 ## Cost
 

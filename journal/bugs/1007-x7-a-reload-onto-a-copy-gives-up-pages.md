@@ -12,7 +12,7 @@ Before the kill, a reload compared only the NVM's size.
 
 ## Fix
 
-A reload also requires that another process holds the file's lock, or the device's claim.
+A reload also requires that another process holds the file's lock, or the device's claim. The device must be the one that the running daemon has noted as its own, and the journal must reach the rollback marker.
 
 ## Test
 

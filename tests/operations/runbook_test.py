@@ -97,6 +97,9 @@ class Copying(RunbookTest):
     def test_a_host_refuses_an_empty_file_that_was_padded(self) -> None:
         self.refuse_padded_copy(0)
 
+    def test_a_host_refuses_an_unfinished_copy_that_was_padded(self) -> None:
+        self.refuse_padded_copy(2 << 20)
+
 
 class Clearing(RunbookTest):
     def clear(self, **stand_ins: str) -> bool:

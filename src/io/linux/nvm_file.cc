@@ -58,6 +58,9 @@ class NvmFile final : public Nvm {
   uint64_t size() const override { return options_.size; }
   uint64_t found_size() const override { return found_size_; }
   bool is_new() const override { return was_new_ && !is_accepted_; }
+  bool has_hole_at(uint64_t offset) const override {
+    return std::cmp_equal(::lseek(file_.get(), static_cast<off_t>(offset), SEEK_HOLE), offset);
+  }
 
   // The other process is dead by now, so giving up would leave the node without a daemon.
   Result<> lock() override {

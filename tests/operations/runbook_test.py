@@ -1,13 +1,14 @@
 """The runbook's blocks of commands lose no page when they are pasted twice, are interrupted, or lack a tool."""
 
 import os
+import re
 import unittest
 from pathlib import Path
 
 from tests.harness.cluster import Cluster
 from tests.harness.drive import Drive, needs_drives
 from tests.harness.nbd_client import PAGE, NbdClient
-from tests.harness.processes import is_running, wait_until
+from tests.harness.processes import is_running, run, wait_until
 from tests.harness.runbook import commands_in, paste
 
 HOST, SIZE = "host/0", 32 << 20
@@ -115,6 +116,22 @@ class Clearing(RunbookTest):
             self.assertFalse(self.clear(**{tool: MISSING}), tool)
         self.assertTrue(self.clear())
         self.assertEqual(self.cluster.vm("disk")["used_bytes"], 0)
+
+
+@needs_drives
+class GivingUpADevice(RunbookTest):
+    def test_the_advice_for_a_damaged_one_brings_the_host_back(self) -> None:
+        drive, log = self.enterContext(Drive(SIZE)), self.cluster.node(HOST).log
+        device = drive.give_to(self.cluster, HOST)
+        drive.contents[2 * PAGE:-PAGE] = os.urandom(SIZE - 3 * PAGE)
+        self.cluster.restart(HOST)
+        wait_until(lambda: not is_running(self.cluster.nodes[HOST]["pid"]), self.cluster.logs)
+        advice = re.search("is damaged.*empty the data folder.*`(blkdiscard .*?)`", log.read_text())
+        self.assertTrue(advice, log.read_text())
+        self.cluster.wipe(HOST)
+        run(*advice[1].split(), device)
+        self.cluster.restart(HOST)
+        self.cluster.wait_healthy()
 
 
 class Retiring(RunbookTest):

@@ -83,7 +83,7 @@ TEST(Misreads, AlsoThoseOfEveryPoolCopy) {
   EXPECT_TRUE(read(script, script.pages_where(&PageLocation::in_pool).front()));
 }
 
-// Room can be made only by moving records that the cache has wrong.
+// The cache has every local record wrong, and those are the coldest once others are written.
 TEST(Misreads, InTheCacheKeepNoPageFromBeingDemoted) {
   Script script;
   Disk& disk = script.host.computer().disk;
@@ -92,7 +92,12 @@ TEST(Misreads, InTheCacheKeepNoPageFromBeingDemoted) {
   ASSERT_TRUE(script.world.run(disk.read(0, disk.size())));
   disk.misreads_now = nullptr;
   const std::vector<PageNo> pages = script.pages_where(&PageLocation::in_pool);
+  const std::vector<PageNo> cold = script.pages_where(&PageLocation::is_local);
   EXPECT_EQ(script.write_all(pages), pages.size());
+  std::vector<PageNo> stuck;
+  std::ranges::set_intersection(cold, script.pages_where(&PageLocation::is_local),
+                                std::back_inserter(stuck));
+  EXPECT_LT(stuck.size(), cold.size() / 4);
   script.heal_and_read();
 }
 

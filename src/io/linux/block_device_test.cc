@@ -38,20 +38,20 @@ struct BlockDeviceTest : testing::Test {
   NvmFileOptions options{.path = folder / "data/nvm", .size = kMiB};
 };
 
-TEST_F(BlockDeviceTest, EveryWayOfReadingReturnsWhatWasWrittenInSmallSectors) {
+TEST_F(BlockDeviceTest, EveryWayOfReadingReturnsWhatWasWritten) {
   for (const bool io_uring : {true, false}) {
     options.io_uring = io_uring;
     const std::unique_ptr<Nvm> nvm = open();
     Bytes expected = loop.run(nvm->read(0, 8 * kPageSize)).value();
     std::mt19937 random(io_uring ? 1 : 2);
     for (int round = 0; round < 30; ++round) {
-      NvmWrite write{random() % 44 * kSectorSize, Bytes((1 + random() % 20) * kSectorSize, '\0')};
+      NvmWrite write{random() % 6 * kPageSize, Bytes((1 + random() % 3) * kPageSize, '\0')};
       std::ranges::generate(write.data, std::ref(random));
       expected.replace(write.offset, write.data.size(), write.data);
       ASSERT_TRUE(loop.run(nvm->persist({write})));
       ASSERT_TRUE(loop.run(nvm->read(0, expected.size())) == expected);
 
-      const ByteRange range{write.offset + 5, 1 + random() % 5000};
+      const ByteRange range{write.offset + random() % kPageSize, 1 + random() % 5000};
       const Bytes part = expected.substr(range.offset, range.length);
       EXPECT_TRUE(loop.run(nvm->read(range.offset, range.length)) == part);
       EXPECT_TRUE(loop.run(nvm->read_uncached(range.offset, range.length)) == part);
@@ -66,16 +66,16 @@ TEST_F(BlockDeviceTest, EveryWayOfReadingReturnsWhatWasWrittenInSmallSectors) {
 
 TEST_F(BlockDeviceTest, IsNewUntilItsFirstWriteAndZeroesWhatItGrowsInto) {
   EXPECT_TRUE(open()->is_new());
-  const Bytes sector(kSectorSize, 'x');
-  ASSERT_TRUE(loop.run(open()->persist({{0, sector}})));
+  const Bytes block(kPageSize, 'x');
+  ASSERT_TRUE(loop.run(open()->persist({{0, block}})));
   EXPECT_FALSE(open()->is_new());
   overwrite(kMiB + 7, "left by an earlier volume");
   options.size = 2 * kMiB;
   EXPECT_EQ(open()->found_size(), kMiB);
-  ASSERT_TRUE(loop.run(open()->persist({{kSectorSize, sector}})));
+  ASSERT_TRUE(loop.run(open()->persist({{kPageSize, block}})));
   EXPECT_EQ(open()->found_size(), 2 * kMiB);
   EXPECT_TRUE(loop.run(open()->read(0, 2 * kMiB)) ==
-              sector + sector + Bytes(2 * kMiB - 2 * kSectorSize, '\0'));
+              block + block + Bytes(2 * kMiB - 2 * kPageSize, '\0'));
   options.size = kMiB;
   EXPECT_THAT(refusal(), HasSubstr("cannot shrink"));
   options.device.clear();

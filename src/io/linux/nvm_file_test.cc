@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "base/limits.h"
+#include "io/linux/disk_calls.h"
 #include "io/linux/fd.h"
 #include "io/linux/read_ring.h"
 #include "io/linux/scratch_folder.h"
@@ -26,7 +27,7 @@ struct NvmFileTest : testing::Test {
   Result<> open_and_write() {
     const auto nvm = open();
     if (!nvm) return fail(nvm);
-    return loop.run((*nvm)->persist({{0, Bytes(kSectorSize, 'x')}}));
+    return loop.run((*nvm)->persist({{0, Bytes(kPageSize, 'x')}}));
   }
   Bytes read(Nvm& nvm, uint64_t offset, uint64_t length) {
     return loop.run(nvm.read(offset, length)).value();
@@ -85,7 +86,11 @@ TEST_P(NvmModeTest, ReadsUnalignedRangesPastTheCacheEvenWithoutSpareDescriptors)
 TEST_P(NvmModeTest, ReadsAShortLastPagePastTheCacheEvenBeforeItsFirstWrite) {
   options.may_grow = true;
   const uint64_t last_page = std::exchange(options.size, options.size + kSectorSize);
-  ASSERT_TRUE(loop.run(open().value()->persist({{last_page, Bytes(kSectorSize, 'z')}})));
+  ASSERT_TRUE(loop.run(open().value()->persist({{0, Bytes(kPageSize, '\0')}})));
+  const NvmWrite end{last_page, Bytes(kSectorSize, 'z')};
+  ASSERT_EQ(write_and_sync(Fd(::open(options.path.c_str(), O_WRONLY | O_CLOEXEC)).get(), {&end, 1},
+                           false),
+            0);
   const auto nvm = open().value();
   const auto reaches_device = [&](uint64_t offset, const Bytes& expected) {
     EXPECT_EQ(read(*nvm, offset, 1), expected);  // Now the cache has it, if there is one.
@@ -99,7 +104,7 @@ TEST_P(NvmModeTest, ReadsAShortLastPagePastTheCacheEvenBeforeItsFirstWrite) {
   ASSERT_EQ(::statfs(options.path.c_str(), &system), 0);
   const bool has_device = system.f_type != TMPFS_MAGIC;
   EXPECT_EQ(reaches_device(0, Bytes(1, '\0')), has_device);
-  ASSERT_TRUE(loop.run(nvm->persist({{0, Bytes(kSectorSize, 'x')}})));
+  ASSERT_TRUE(loop.run(nvm->persist({{0, Bytes(kPageSize, 'x')}})));
   EXPECT_EQ(reaches_device(options.size - 1, "z"), has_device);
 }
 
@@ -107,8 +112,8 @@ TEST_P(NvmModeTest, KeepsManyRunsAndReadsAnyRange) {
   Bytes expected(options.size, '\0');
   std::vector<NvmWrite> writes;
   for (uint64_t i = 0; i < 300; ++i) {
-    writes.push_back({i * 5 * kSectorSize, Bytes(3 * kSectorSize, static_cast<char>(i + 1))});
-    expected.replace(writes.back().offset, 3 * kSectorSize, writes.back().data);
+    writes.push_back({i * 3 * kPageSize, Bytes(2 * kPageSize, static_cast<char>(i + 1))});
+    expected.replace(writes.back().offset, 2 * kPageSize, writes.back().data);
   }
   auto nvm = open().value();
   ASSERT_TRUE(loop.run(nvm->persist(std::move(writes))));
@@ -176,7 +181,7 @@ TEST_F(NvmFileTest, ChargesLatencyWithoutHoldingUpOthers) {
   options.read_latency = 20ms;
   options.write_latency = 1h;
   const auto nvm = open().value();
-  const auto written = nvm->persist({{0, Bytes(kSectorSize, 'x')}});
+  const auto written = nvm->persist({{0, Bytes(kPageSize, 'x')}});
   const Time start = loop.now();
   read(*nvm, kMiB, 100);
   EXPECT_GE(loop.now() - start, 20ms);
@@ -211,7 +216,7 @@ TEST_F(NvmFileTest, GrowsOnlyIfThereIsRoomAndNeverShrinks) {
 TEST_F(NvmFileTest, IsNewUntilItsFirstWriteWhateverItHolds) {
   EXPECT_TRUE(open().value()->is_new());
   EXPECT_TRUE(open().value()->is_new());
-  ASSERT_TRUE(loop.run(open().value()->persist({{0, Bytes(kSectorSize, '\0')}})));
+  ASSERT_TRUE(loop.run(open().value()->persist({{0, Bytes(kPageSize, '\0')}})));
   EXPECT_FALSE(open().value()->is_new());
 }
 

@@ -6,9 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <bitset>
 #include <climits>
-#include <map>
 
 #include "base/limits.h"
 #include "io/linux/fibers.h"
@@ -156,45 +154,6 @@ bool read_together(int file, std::span<NvmRead*> reads, uint64_t sector_size, Ca
     if (runs[i].is_done) reads[i]->data.assign(buffers[i].range().data(), reads[i]->length);
   }
   return ring.is_open();
-}
-
-std::expected<std::vector<NvmWrite>, int> in_large_sectors(int file,
-                                                           std::span<const NvmWrite> writes) {
-  // Of each large sector, the small ones whose present bytes do not matter.
-  std::map<uint64_t, std::bitset<kPageSize / kSectorSize>> covered;
-  for (const NvmWrite& write : writes) {
-    const uint64_t end = write.offset + write.data.size();
-    for (uint64_t at = write.offset; at < end; at += kSectorSize)
-      covered[at - at % kPageSize].set(at % kPageSize / kSectorSize);
-  }
-  std::map<uint64_t, NvmRead> sectors;
-  std::vector<NvmRead*> partial;
-  for (const auto& [offset, parts] : covered) {
-    NvmRead& sector = sectors[offset] = {offset, kPageSize, {}};
-    if (!parts.all()) partial.push_back(&sector);
-  }
-  read_together(file, partial, kPageSize, [] {});
-  for (NvmRead* sector : partial) {
-    if (!sector->data.empty()) continue;
-    const SectorBuffer buffer(sector->offset, kPageSize, kPageSize);
-    if (const int error = read_fully(file, sector->offset, buffer.all()))
-      return std::unexpected(error);
-    sector->data.assign(buffer.all().data(), kPageSize);
-  }
-  for (auto& [offset, sector] : sectors) sector.data.resize(kPageSize);
-  for (const NvmWrite& write : writes) {
-    for (uint64_t done = 0; done < write.data.size(); done += kSectorSize) {
-      const uint64_t at = write.offset + done;
-      write.data.copy(&sectors.at(at - at % kPageSize).data[at % kPageSize], kSectorSize, done);
-    }
-  }
-  std::vector<NvmWrite> whole;
-  for (const auto& [offset, sector] : sectors) {
-    if (whole.empty() || whole.back().offset + whole.back().data.size() != offset)
-      whole.push_back({offset, {}});
-    whole.back().data += sector.data;
-  }
-  return whole;
 }
 
 int write_all(int file, std::span<const NvmWrite> writes, bool direct) {

@@ -33,11 +33,6 @@ int read_fully(int file, uint64_t offset, std::span<char> into);
 // Fills in the data of those that succeed. False if the kernel does not permit io_uring.
 bool read_together(int file, std::span<NvmRead*> reads, uint64_t sector_size, Callback meanwhile);
 
-// The same writes in whole 4 KiB sectors, for a device that has no smaller ones. It reads the rest
-// of each sector that they cover only in part, so nothing else may be writing to those.
-std::expected<std::vector<NvmWrite>, int> in_large_sectors(int file,
-                                                           std::span<const NvmWrite> writes);
-
 // Writes that follow each other in the file share a system call.
 int write_all(int file, std::span<const NvmWrite> writes, bool direct);
 int write_and_sync(int file, std::span<const NvmWrite> writes, bool direct);

@@ -177,9 +177,9 @@ class NvmFile final : public Nvm {
 
   Future<Result<>> persist(std::vector<NvmWrite> writes) override {
     for (const NvmWrite& write : writes) {
-      ensure(holds(write.offset, write.data.size()) && write.offset % kSectorSize == 0 &&
-                 write.data.size() % kSectorSize == 0,
-             "a write is whole sectors of the file");
+      ensure(holds(write.offset, write.data.size()) && write.offset % kPageSize == 0 &&
+                 write.data.size() % kPageSize == 0,
+             "a write is whole blocks of the file");
     }
     const Promise<Result<>> promise;
     writer_.run([this, promise, writes = std::move(writes)]() mutable -> Callback {
@@ -219,15 +219,9 @@ class NvmFile final : public Nvm {
     wait_for({.until = done, .is_polling = true});
   }
 
-  // Zero or an errno.
-  int write_to(const Fd& file, std::span<const NvmWrite> writes) const {
-    if (sector_size_ == kSectorSize) return write_all(file.get(), writes, options_.direct);
-    const auto whole = in_large_sectors(file_.get(), writes);
-    return whole ? write_all(file.get(), *whole, options_.direct) : whole.error();
-  }
-
-  // Not through a ring, since such a write could outlive the process, and `synchronous_` does not
-  // hold the lock. A thread that is within a system call keeps `file_` open.
+  // Zero or an errno. Not through a ring, since such a write could outlive the process, and
+  // `synchronous_` does not hold the lock. A thread that is within a system call keeps `file_`
+  // open.
   int write_synchronously(std::span<const NvmWrite> writes) const {
     for (const NvmWrite& write : writes) {
       const SectorBuffer aligned(write.offset, write.data.size(), sector_size_);
@@ -243,10 +237,8 @@ class NvmFile final : public Nvm {
     if (!is_accepted_ && found_size_ < size()) {
       if (const Result<> grown = grow(); !grown) return grown;
     }
-    if (const int error = write_to(file_, writes)) {
-      const Error failure = failed("write", error).error();
-      return fail(error == EIO || error == ENODATA ? Code::corrupt : failure.code, failure.message);
-    }
+    if (const int error = write_all(file_.get(), writes, options_.direct))
+      return failed("write", error);
     if (::fdatasync(file_.get()) != 0) return failed("write", errno);
     if (!is_accepted_.exchange(true)) {
       const Result<> marked = options_.device.empty() ? remove_blank_mark(options_.path)

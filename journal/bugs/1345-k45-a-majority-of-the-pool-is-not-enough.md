@@ -1,0 +1,19 @@
+# K45: Writes are refused without etcd, although three pool nodes of five are up
+
+Known as a cost of [the ledger](../475-one-ledger-for-each-host.md).
+
+## How it showed
+
+etcd and two of a host's four witnesses are down in a pool of five. No write to a swap disk is saved.
+
+## Cause
+
+A change needs three of the four witnesses, and only etcd can record that the fifth node has taken a place.
+
+## Fix
+
+Open. None was tried. Use five witnesses where the pool has them, at the cost of one more message for each commit.
+
+## Test
+
+`LedgerLimits.ThreePoolNodesOfFiveRecordAWriteWithoutEtcd` is expected to fail. In the simulator it failed with all of 12 seeds, and passed when one of the two dead nodes was no witness.

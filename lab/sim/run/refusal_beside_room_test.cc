@@ -1,0 +1,94 @@
+// Nothing may be refused, or kept waiting, while quota and reachable space remain.
+#include "sim/faults/faults.h"
+#include "sim/run/test_known_bug.h"
+#include "sim/run/test_script.h"
+#include "sim/run/test_swap_disks.h"
+
+namespace tierswap::sim {
+namespace {
+
+constexpr auto kRefused = "a write is refused beside room";
+
+TEST(RefusalBesideRoom, NoneForAHostThatIsCutFromOnePoolNode) {
+  expect_known_bug("Z6", kRefused, [] {
+    SwapDisks run({.hosts = 2, .host_nvm_bytes = 4 * kMiB, .pool_nvm_bytes = 80 * kMiB});
+    Tenant& disk = run.add(run.host(0), 5000);
+    run.reserve_the_rest(run.host(1));
+    ASSERT_TRUE(run.saves_all(disk));
+    run.part(run.host(0), run.node(2));
+    run.world.run_for(2s);
+    for (int pass = 0; pass < 3; ++pass) EXPECT_TRUE(run.saves_all(disk)) << kRefused;
+  });
+}
+
+// The other two nodes have room for two copies of everything.
+TEST(RefusalBesideRoom, NoneWhileADeadPoolNodeAwaitsRepair) {
+  expect_known_bug("Z8", kRefused, [] {
+    with_many_seeds([](uint64_t seed) {
+      SwapDisks run({.hosts = 3, .host_nvm_bytes = 4 * kMiB, .pool_nvm_bytes = 64 * kMiB}, seed);
+      Tenant& large = run.add(run.host(0), 10'000);
+      Tenant& disk = run.add(run.host(2), 2000);
+      run.reserve_the_rest(run.host(1));
+      ASSERT_TRUE(run.saves_all(large) && run.saves_all(disk));
+      run.node(2).kill();
+      EXPECT_TRUE(run.saves(disk, run.any_pages(disk, 4000), {.at_once = 64})) << kRefused;
+    });
+  });
+}
+
+TEST(RefusalBesideRoom, NoneForLocalPagesWhoseDemotionWasCutShort) {
+  expect_known_bug("Z11", kRefused, [] {
+    SwapDisks run({.dram_bytes = 0, .host_nvm_bytes = 16 * kMiB, .pool_nvm_bytes = 256 * kMiB});
+    Host& host = run.host(0);
+    Tenant& disk = run.add(host, 80'000);
+    constexpr Writes::Shape kSmall{.at_once = 1024, .packed_bytes = 200};
+    const auto has_uploaded = [&] { return host.shard().status().pool().used_bytes() > 0; };
+    withhold(run, Withheld::catalogs);
+    const std::vector<PageNo> pages = pages_between(0, 44'500);  // These fit local NVM.
+    Writes filling(run.cluster, disk, pages, kSmall);
+    for (const Time end = run.world.now() + 60s; !has_uploaded() && run.world.now() < end;)
+      run.world.run_for(1ms);
+    run.world.run_for(100ms);
+    for (PoolServer* node : run.cluster.pool()) node->kill();
+    run.world.run_for(15s);
+    ASSERT_TRUE(filling.are_saved());
+    ASSERT_EQ(host.shard().status().vms(0).pool_pages(), 0);
+    EXPECT_TRUE(run.saves(disk, pages, kSmall)) << kRefused;
+  });
+}
+
+TEST(RefusalBesideRoom, NoneForTheQuotaOfPagesThatThePoolHasLost) {
+  expect_known_bug("Z16", "lost pages stay charged", [] {
+    SwapDisks run({.pool_nodes = 2, .dram_bytes = 0, .pool_nvm_bytes = 4 * kMiB});
+    Host& host = run.host(0);
+    Tenant& disk = run.add(host, 600);
+    host.order_quota(disk.model.spec.name(), 500);
+    ASSERT_TRUE(run.saves(disk, pages_between(0, 500)));
+    run.world.run_for(2s);
+    for (PoolServer* node : run.cluster.pool()) wipe(run.cluster, *node);
+    for (PoolServer* node : run.cluster.pool()) node->start();
+    run.world.run_for(30s);
+    const auto lost = std::ranges::count_if(pages_between(0, 500), [&](PageNo page) {
+      return !run.world.run(disk.space()->swap_in(page, Need::read));
+    });
+    ASSERT_GE(lost, 50);
+    run.world.run_for(60s);
+    EXPECT_TRUE(run.saves(disk, pages_between(500, 550))) << "lost pages stay charged";
+  });
+}
+
+// The three other nodes could hold every page.
+TEST(SlowPoolDisk, HoldsUpNoWriteInAPoolWithGarbage) {
+  expect_known_bug("Z7", "a write waits for the slow disk", [] {
+    SwapDisks run({.pool_nodes = 4, .pool_nvm_bytes = 16 * kMiB});
+    Tenant& disk = run.add(run.host(0), 4096);
+    ASSERT_TRUE(run.saves_all(disk) && run.saves(disk, run.any_pages(disk, 8000)));
+    run.node(3).computer().disk.write_latency = 2s;
+    Writes writes(run.cluster, disk, run.any_pages(disk, 200), {});
+    ASSERT_TRUE(writes.are_saved());
+    EXPECT_LT(writes.longest_wait(), 2s) << "a write waits for the slow disk";
+  });
+}
+
+}  // namespace
+}  // namespace tierswap::sim

@@ -1,0 +1,42 @@
+"""Answers that a stolen key leaves unread cost the rightful node nothing once that key is revoked."""
+
+import json
+import time
+import unittest
+from contextlib import closing, suppress
+
+from tests.harness.known_bugs import known_bug
+from tests.harness.processes import wait_until
+from tests.security.stolen_key_test import FloodTest, encoded
+from tests.vms.api_test import connect
+
+ANSWERS_PER_CALLER, SEND_TIMEOUT_S = 16, 10  # As in src/etcd/tuning.h.
+
+
+class UnreadAnswers(FloodTest):
+    def new_key_is_answered(self) -> bool:
+        with suppress(OSError):
+            return self.create(self.connect(), "owned/host/1/new", "1")[0] == 200
+        return False
+
+    @known_bug("K38", "the new key waits until the thief's answers time out")
+    def test_they_do_not_outlast_the_revocation(self) -> None:
+        """Each answer is larger than the sockets' buffers."""
+        with closing(connect(self.cluster, "etcd/0", self.cluster.dir / "keys/admin")) as line:
+            for number in range(4):
+                line.request("POST", "/v3/kv/put", json.dumps({"key": encoded(f"{self.root}large/{number}"), "value": encoded("a" * 10**6)}))
+                line.getresponse().read()
+        request = json.dumps({"key": encoded(self.root + "large/"), "range_end": encoded(self.root + "large/\xff")})
+        lines = [self.connect() for _ in range(ANSWERS_PER_CALLER)]
+        began = time.monotonic()
+        for line in lines:
+            line.request("POST", "/v3/kv/range", request)
+        for line in lines:
+            self.assertEqual(self.enterContext(line.getresponse()).status, 200)
+        self.cluster.command("keys", "revoke", "host/1", "--force")
+        wait_until(self.new_key_is_answered, "an answer")
+        self.assertLess(time.monotonic() - began, SEND_TIMEOUT_S, "the new key waits until the thief's answers time out")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -8,7 +8,7 @@ from tests.harness.cluster import Cluster
 from tests.harness.idle_qemu import EMULATOR, IdleQemu
 from tests.harness.known_bugs import known_bug
 from tests.harness.nbd_client import NbdClient
-from tests.harness.processes import PATIENCE_S
+from tests.harness.processes import PATIENCE_S, wait_until
 
 MIB = 1 << 20
 
@@ -45,6 +45,16 @@ class SwapDiskHolder(unittest.TestCase):
 
     def test_also_if_it_has_not_connected_since_a_restart(self) -> None:
         self.check_forced_removal(restarts_daemon=True)
+
+    def test_but_not_once_it_has_closed_the_disk(self) -> None:
+        qemu = self.start("first", "first")
+        qemu.monitor("device_del", id="disk")
+        qemu.monitor("system_reset")  # There is no guest to release the device.
+        wait_until(lambda: not any(it.get("inserted") for it in qemu.monitor("query-block")), "the device to go")
+        qemu.monitor("blockdev-del", **{"node-name": "swap"})
+        self.assertIn("holds its disk", self.cluster.command("vm", "rm", "first", check=False).stderr)
+        self.cluster.command("vm", "rm", "first", "--force")
+        qemu.monitor("query-status")
 
     def test_it_sets_the_swap_rate_of_its_own_vm_only(self) -> None:
         with self.subTest("the other VM is unused"):

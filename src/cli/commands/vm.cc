@@ -273,7 +273,7 @@ const Command kVm([](CLI::App& program) {
   CLI::App& removing =
       add_verb("rm", "Remove a VM, and all that it has swapped out", "vm0 ", remove);
   removing.add_flag("--force", options->force,
-                    "Although it is in use: its swap disk fails, or its memory guest is stopped");
+                    "Although it is in use: the QEMU that uses it is ended");
   add_id_option(removing, options->id);
 
   add_verb("ls", "List the VMs", "", list).add_flag("--json", options->json, "Print JSON");

@@ -255,8 +255,8 @@ Task<Result<pb::VmRemoved>> ShardThread::remove_vm_on_shard(pb::RemoveVm request
   const std::optional<std::string> user = sockets_.user_of(name);
   if (user && !request.force()) {
     co_return fail(Code::conflict,
-                   fmt::format("VM {} is in use: {}. Stop its guest first, or give --force to cut "
-                               "the guest off and discard the {} that it has swapped out",
+                   fmt::format("VM {} is in use: {}. Stop its guest first, or give --force to end "
+                               "any QEMU that uses it, and discard the {} that it has swapped out",
                                name, *user, format_size(stored_bytes)));
   }
   sockets_.close(name);

@@ -135,7 +135,7 @@ std::optional<std::string> user_without_sockets(const pb::VmSockets& paths) {
 Result<> stop_holder_of_disk(const pb::VmSockets& paths) {
   DiskClients clients;
   if (Result<> loaded = clients.load(clients_path(paths)); !loaded) return loaded;
-  const std::optional<ClientProcess> holder = clients.holder();
+  const std::optional<ClientProcess> holder = clients.holder_with_open_disk();
   return holder ? holder->kill() : Result<>();
 }
 

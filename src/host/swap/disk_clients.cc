@@ -105,6 +105,12 @@ std::optional<ClientProcess> DiskClients::holder() const {
   return hypervisor_ && hypervisor_->may_be_alive() ? hypervisor_ : std::nullopt;
 }
 
+std::optional<ClientProcess> DiskClients::holder_with_open_disk() const {
+  const std::optional<ClientProcess> held_by = holder();
+  const auto is_holder = [&](const ClientProcess& it) { return held_by && it.is_same(*held_by); };
+  return std::ranges::any_of(users(), is_holder) ? held_by : std::nullopt;
+}
+
 bool DiskClients::is_other_user_leaving(const ClientProcess& process) const {
   if (process.is_privileged() || last_user_ == process.user) return false;
   return std::ranges::any_of(connected_, [this](const Connection* connection) {

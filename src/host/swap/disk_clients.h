@@ -49,6 +49,8 @@ class DiskClients {
 
   // The last hypervisor, unless it has exited.
   std::optional<ClientProcess> holder() const;
+  // The same, unless it has closed the disk, as after `virsh detach-disk`.
+  std::optional<ClientProcess> holder_with_open_disk() const;
   // The user of the last hypervisor, whose pages the disk may still have.
   std::optional<uid_t> last_user() const { return last_user_; }
   // Forgets a hypervisor that would have been refused a disk with this user's pages.

@@ -53,6 +53,9 @@ struct PoolReader::Search {
   std::set<PoolNodeId> had_no_copy;          // At their last answer.
   std::set<PoolNodeId> had_bad_copy;         // Likewise: one that may yet read right.
   std::set<const Peer*> awaited;             // The connections on which a call is open.
+  // The last answer that ruled out a node which, until then, might have had the bytes.
+  Time last_ruled_out;
+  std::map<PoolNodeId, Time> last_asked;  // When the call began that each has answered last.
   Scope askers;
 };
 
@@ -143,6 +146,7 @@ Task<> PoolReader::ask_loop(Search& search, Link link) {
     } else if (!search.found) {
       note_failure(search, link, reply);
     }
+    search.last_asked[id] = asked;
     search.changed.notify();
     if (search.found) link->direct.grow();
     if (!search.found) co_await retry.wait();
@@ -202,7 +206,7 @@ void PoolReader::note_failure(Search& search, const Link& link, const pb::Reply&
   }
   // Repair may have given it a copy since, and that must get its own attempts.
   if (failed_with(answered, Code::not_found)) {
-    search.had_no_copy.insert(link->id());
+    if (search.had_no_copy.insert(link->id()).second) search.last_ruled_out = loop_.now();
   } else if (search.had_no_copy.erase(link->id()) > 0) {
     failed = 0;
   }
@@ -211,6 +215,8 @@ void PoolReader::note_failure(Search& search, const Link& link, const pb::Reply&
     failing_since = loop_.now();
     search.may_recover.erase(link->id());
   }
+  if (failed == 0 || (failed < kFailuresBeforeLost && search.may_recover.contains(link->id())))
+    search.last_ruled_out = loop_.now();
   if (answered || failed_with(answered, Code::not_found)) {
     failed += tuning::kReadErrorsPerMiss;
   } else {
@@ -241,16 +247,20 @@ void PoolReader::note_failure(Search& search, const Link& link, const pb::Reply&
   scope_.spawn(report_suspect(links_, link, search.wanted.segment));
 }
 
-// A member that this shard has not heard of may hold the last copy, so the list of members is read
-// again before the page is reported lost.
+// A node may have passed its copy on just before it was ruled out, to one that had denied having it
+// earlier. So only calls that began after that count. The receiver may also be a member that this
+// shard has not heard of, so the list of members is then read again.
 Task<bool> PoolReader::is_gone(Search& search) {
   const auto all_lack_it = [&] {
     return !search.found && std::ranges::all_of(links_.all(), [&](const Link& link) {
       const auto asked = search.failures.find(link->id());
-      return asked != search.failures.end() && asked->second >= kFailuresBeforeLost;
+      return asked != search.failures.end() && asked->second >= kFailuresBeforeLost &&
+             search.last_asked.at(link->id()) >= search.last_ruled_out;
     });
   };
-  co_return all_lack_it() && co_await share_refresh() && all_lack_it();
+  const Time ruled_out = search.last_ruled_out;
+  co_return all_lack_it() && co_await share_refresh() && all_lack_it() &&
+      search.last_ruled_out == ruled_out;
 }
 
 // Thousands of reads of lost pages may wait at once, and must not each call etcd. They share the

@@ -54,7 +54,7 @@ constexpr ProblemKind kEtcdRestored{
     "more of the pool, and a host that reboots waits for an order.",
     true};
 constexpr ProblemKind kNoLease{
-    "NO_LEASE", "Bring back either. Swap disks wait meanwhile, and memory guests read on.", true};
+    "NO_LEASE", "Bring that back. Swap disks wait meanwhile, and memory guests read on.", true};
 constexpr ProblemKind kOutOfQuota{"OUT_OF_QUOTA", "Raise it with `tierswap vm set --quota`.", true};
 constexpr ProblemKind kOutOfRoom{
     "OUT_OF_ROOM",
@@ -222,7 +222,8 @@ class ProblemFinder {
 
   void report_roll_call(const std::string& awaited) {
     if (!awaited.empty())
-      report(kEtcdRestored, "etcd was restored, and this node still waits for " + awaited);
+      report(kEtcdRestored,
+             "etcd was restored or has rebooted, and this node still waits for " + awaited);
   }
 
   void report_blocked(const pb::ShardStatus& shard, pb::Shortage shortage,

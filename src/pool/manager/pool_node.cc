@@ -51,7 +51,7 @@ struct Manager {
         reporter(journal, state, store, grants, membership, peers, replicas, rebalancer, scrub),
         copier(loop, store, peers, scrub,
                copy_bytes_per_second(grants.capacity(), options.min_copy_bytes_per_second)),
-        repair(loop, store, membership, peers, replicas, rebalancer, query, copier),
+        repair(loop, store, disk_watch, membership, peers, replicas, rebalancer, query, copier),
         drain(machine, store, membership, ledger_repair, scrub, repair),
         segment_forwarder(loop, journal, state, store, fences, grants, membership, peers, replicas,
                           rebalancer, scrub),

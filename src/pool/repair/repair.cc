@@ -21,6 +21,11 @@ InventoryVersion best_partner(const std::vector<Holder>& holders) {
   return std::ranges::max(holders, {}, lasting).version;
 }
 
+bool is_behind(const Finding& finding, const std::vector<Holder>& holders) {
+  return std::ranges::any_of(holders,
+                             [&](const Holder& it) { return it.generation > finding.generation; });
+}
+
 size_t staying_holders(const Finding& finding) {
   return std::ranges::count(finding.holders, false, &Holder::outgoing);
 }
@@ -56,9 +61,38 @@ Task<> Repair::repair_loop() {
         std::ranges::any_of(replicas_.versions_in_use(), out_of_date)) {
       for (bool again = true; again;) {
         const size_t asked = peers_.reachable().size();
-        co_await pass(review);
+        co_await pass(review, &Repair::settle);
         again = co_await pause_after_pass(asked);
       }
+    }
+  }
+}
+
+// A disk that hangs holds up the loop above, perhaps for ever. The operator then needs to know
+// whether this node has an only copy, which the peers' answers alone can show.
+Task<> Repair::recount_loop() {
+  for (;;) {
+    co_await loop_.sleep(tuning::kRecountInterval);
+    if (disk_watch_.reads_hang() || disk_watch_.syncs_hang()) {
+      co_await pass(/*with_repaired_copies=*/false, &Repair::recount);
+    } else {
+      for (const SegmentKey key : std::exchange(superseded_, {}))
+        replicas_.update(key, kPartnerUnknown);  // See keep_paired().
+    }
+  }
+}
+
+// A copy with holes does not count: it may have been made from what this disk failed to read.
+Task<> Repair::recount(std::vector<SegmentKey> keys) {
+  QueryResult found = co_await query_.ask(std::move(keys));
+  for (Finding& finding : found.findings) {
+    std::erase_if(finding.holders, [](const Holder& it) { return !it.whole; });
+    const StoredSegment* own = store_.find(finding.key);
+    if (finding.dead) {
+      store_.drop(finding.key);
+    } else if (own && own->generation == finding.generation && !finding.holders.empty()) {
+      replicas_.update(finding.key, best_partner(finding.holders));
+      if (is_behind(finding, finding.holders)) superseded_.insert(finding.key);
     }
   }
 }
@@ -86,7 +120,7 @@ std::optional<OwnerId> Repair::owner_of_disputed_segment() const {
   return disputed_ && store_.find(*disputed_) ? std::optional(disputed_->owner) : std::nullopt;
 }
 
-Task<> Repair::pass(bool with_repaired_copies) {
+Task<> Repair::pass(bool with_repaired_copies, Task<> (Repair::*handle)(std::vector<SegmentKey>)) {
   std::vector<SegmentKey> keys;
   size_t seen = 0;
   for (auto key = store_.first_after({}); key; key = store_.first_after(key)) {
@@ -96,10 +130,11 @@ Task<> Repair::pass(bool with_repaired_copies) {
          (is_out_of_date(replicas_.of(*key)) && !replicas_.owner_vouches_for_partner(*key)))) {
       keys.push_back(*key);
     }
-    if (keys.size() == tuning::kSegmentsPerReplicaQuery) co_await settle(std::exchange(keys, {}));
+    if (keys.size() == tuning::kSegmentsPerReplicaQuery)
+      co_await (this->*handle)(std::exchange(keys, {}));
     if (++seen % tuning::kRepairSegmentsPerYield == 0) co_await loop_.yield();
   }
-  if (!keys.empty()) co_await settle(std::move(keys));
+  if (!keys.empty()) co_await (this->*handle)(std::move(keys));
 }
 
 bool Repair::is_out_of_date(InventoryVersion partner) const {
@@ -190,10 +225,9 @@ std::optional<CopyOrder> Repair::keep_paired(const QueryResult& result, const Fi
       finding.holders.empty() ? finding.distant_holders : finding.holders;
   if (!holders.empty()) {
     // A copy that has missed a refill is asked about until it has been replaced, or is a third.
-    const auto is_ahead = [&](const Holder& it) { return it.generation > finding.generation; };
-    const bool is_behind = std::ranges::any_of(holders, is_ahead);
-    replicas_.update(finding.key,
-                     is_behind ? kPartnerUnknown : partner_to_watch(result, finding, holders));
+    replicas_.update(finding.key, is_behind(finding, holders)
+                                      ? kPartnerUnknown
+                                      : partner_to_watch(result, finding, holders));
   } else if (finding.is_distant_behind && replicas_.of(finding.key) == kPartnerUnknown) {
     replicas_.update(finding.key,
                      kNoPartner);  // Its host may be carrying the refill there just now.

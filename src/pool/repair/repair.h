@@ -14,23 +14,29 @@
 #include "pool/repair/rebalancer.h"
 #include "pool/repair/replica_query.h"
 #include "pool/repair/replica_tracker.h"
+#include "pool/store/disk_watch.h"
 #include "pool/store/segment_store.h"
 
 namespace tierswap {
 
 class Repair {
  public:
-  Repair(Loop& loop, SegmentStore& store, const Membership& membership, Peers& peers,
-         ReplicaTracker& replicas, Rebalancer& rebalancer, ReplicaQuery& query, Copier& copier)
+  Repair(Loop& loop, SegmentStore& store, const DiskWatch& disk_watch, const Membership& membership,
+         Peers& peers, ReplicaTracker& replicas, Rebalancer& rebalancer, ReplicaQuery& query,
+         Copier& copier)
       : loop_(loop),
         store_(store),
+        disk_watch_(disk_watch),
         membership_(membership),
         peers_(peers),
         replicas_(replicas),
         rebalancer_(rebalancer),
         query_(query),
         copier_(copier) {}
-  void start() { scope_.spawn(repair_loop()); }
+  void start() {
+    scope_.spawn(repair_loop());
+    scope_.spawn(recount_loop());
+  }
 
   uint64_t repaired_bytes() const { return copier_.copied_bytes(); }
   // Of one that cannot be handed over, since the other nodes have other bytes under its name.
@@ -38,8 +44,10 @@ class Repair {
 
  private:
   Task<> repair_loop();
+  Task<> recount_loop();
+  Task<> recount(std::vector<SegmentKey> keys);
   void have_own_copies_reviewed();
-  Task<> pass(bool with_repaired_copies);
+  Task<> pass(bool with_repaired_copies, Task<> (Repair::*handle)(std::vector<SegmentKey>));
   Task<bool> pause_after_pass(size_t asked);
   Task<> settle(std::vector<SegmentKey> keys);
   Task<Done> trim(SegmentKey key);
@@ -56,6 +64,7 @@ class Repair {
 
   Loop& loop_;
   SegmentStore& store_;
+  const DiskWatch& disk_watch_;
   const Membership& membership_;
   Peers& peers_;
   ReplicaTracker& replicas_;
@@ -64,6 +73,7 @@ class Repair {
   Copier& copier_;
   uint64_t reviewed_bytes_ = 0;
   std::optional<SegmentKey> disputed_;
+  std::set<SegmentKey> superseded_;  // A recount has found a later generation elsewhere.
   Scope scope_;
 };
 

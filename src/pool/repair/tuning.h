@@ -15,6 +15,8 @@ constexpr Duration kRepairAfter = 10s;
 constexpr Duration kRepairCheckInterval = 250ms;
 // Between two passes over the store, so that a repair which cannot succeed does not spin.
 constexpr Duration kRepairPassDelay = 200ms;
+// How often a node whose disk hangs asks about the copies that have no known partner.
+constexpr Duration kRecountInterval = 1s;
 // How often repaired copies are checked for being third copies, if no node's return prompts it.
 constexpr Duration kSurplusCheckInterval = 60s;
 // More would save round trips, but each peer answers a query without yielding.

@@ -8,12 +8,14 @@ namespace tierswap {
 
 std::string DiskWatch::fault() const {
   if (syncs_hang()) return "does not finish a write";
-  if (hangs_.has_hung(store_.reads().turn_began())) return "does not finish a read";
+  if (reads_hang()) return "does not finish a read";
   if (!reads_fail_) return "";
   return has_relapsed_ ? "fails again and again" : "fails every read";
 }
 
 bool DiskWatch::syncs_hang() const { return hangs_.has_hung(journal_.persisting_since()); }
+
+bool DiskWatch::reads_hang() const { return hangs_.has_hung(store_.reads().turn_began()); }
 
 bool DiskWatch::is_slow_to_commit() const {
   const Time since = journal_.persisting_since();

@@ -21,6 +21,7 @@ class DiskWatch {
   // What is wrong, in words that follow "its disk". Empty while the disk works.
   std::string fault() const;
   bool syncs_hang() const;
+  bool reads_hang() const;
   bool is_slow_to_commit() const;  // A commit is under way, and it or the last one has taken long.
 
  private:

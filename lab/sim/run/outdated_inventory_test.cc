@@ -1,7 +1,6 @@
 // A host's figure of the pages that no running pool node has, on which `pool rm` relies.
 #include <gtest/gtest.h>
 
-#include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -43,14 +42,27 @@ struct MissedRefills : Script {
 };
 
 TEST(OutdatedInventory, ACopyThatHasMissedARefillDoesNotHideItsPages) {
-  expect_known_bug("K13", "more pages would be lost", [] {
-    for (uint64_t seed = 1; seed <= 5; ++seed) {
-      MissedRefills script(seed);
-      script.world.run_for(20s);
-      EXPECT_GE(script.host.shard().status().unreachable_pool_bytes(), script.missed_bytes)
-          << "more pages would be lost than the host says";
-    }
-  });
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    MissedRefills script(seed);
+    script.world.run_for(20s);
+    const uint64_t said = script.host.shard().status().unreachable_pool_bytes();
+    EXPECT_GE(said, script.missed_bytes) << "more pages would be lost than the host says";
+    script.node(0).start();
+    script.world.run_for(60s);
+    EXPECT_LT(script.host.shard().status().unreachable_pool_bytes(), said);
+  }
+}
+
+TEST(OutdatedInventory, AHostCannotTellFromAListWithoutGenerations) {
+  Script script;
+  script.node(0).computer().port.tamper = [](bool is_reply, Bytes& message) {
+    pb::Reply reply;
+    if (!is_reply || !reply.ParseFromString(message) || !reply.has_segments()) return;
+    reply.mutable_segments()->clear_generations();
+    message = reply.SerializeAsString();
+  };
+  script.world.run_for(60s);
+  EXPECT_GE(script.host.shard().status().inventory_age_ms(), 60'000);
 }
 
 }  // namespace

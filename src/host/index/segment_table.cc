@@ -5,6 +5,15 @@
 #include "format/bitmap.h"
 
 namespace tierswap {
+namespace {
+
+HeldCopy copy_on(const Segment& segment, PoolNodeId node) {
+  if (std::ranges::count(segment.holders, node) == 0) return HeldCopy::none;
+  return std::ranges::count(segment.outdated_holders, node) > 0 ? HeldCopy::outdated
+                                                                : HeldCopy::current;
+}
+
+}  // namespace
 
 SegmentHandle SegmentTable::reserve_handle() {
   do {
@@ -45,17 +54,23 @@ Segment* SegmentTable::find(Serial name) {
 }
 
 void SegmentTable::set_holders(Segment& segment, std::vector<PoolNodeId> holders) {
+  std::vector<PoolNodeId> current = holders;
+  for (const PoolNodeId node : segment.outdated_holders) std::erase(current, node);
   *segment.holders_live_bytes -= segment.live_bytes;
-  segment.holders_live_bytes = &by_holders_[holders];
+  segment.holders_live_bytes = &by_holders_[current];
   *segment.holders_live_bytes += segment.live_bytes;
   const std::scoped_lock lock(mutex_);
   segment.holders = std::move(holders);
 }
 
-void SegmentTable::set_holder(Segment& segment, PoolNodeId node, bool holds) {
-  if (holds == (std::ranges::count(segment.holders, node) > 0)) return;
+void SegmentTable::set_holder(Segment& segment, PoolNodeId node, HeldCopy copy) {
+  const HeldCopy known = copy_on(segment, node);
+  if (copy == known) return;
+  std::erase(segment.outdated_holders, node);
+  if (copy == HeldCopy::outdated) segment.outdated_holders.push_back(node);
   std::vector<PoolNodeId> holders = segment.holders;
-  if (std::erase(holders, node) == 0) holders.push_back(node);
+  if (known == HeldCopy::none) holders.push_back(node);
+  if (copy == HeldCopy::none) std::erase(holders, node);
   set_holders(segment, std::move(holders));
 }
 

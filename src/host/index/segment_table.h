@@ -23,8 +23,9 @@ struct Segment {
   uint32_t cached_bytes = 0;  // The part of those that is swap-cache copies.
   // A bitmap of the slots that pages point to, or are departing for.
   Bytes current;
-  uint64_t current_sum = 0;         // Of the terms of those slots.
-  std::vector<PoolNodeId> holders;  // A hint: repairs move copies unseen.
+  uint64_t current_sum = 0;                  // Of the terms of those slots.
+  std::vector<PoolNodeId> holders;           // A hint: repairs move copies unseen.
+  std::vector<PoolNodeId> outdated_holders;  // Of those, the ones that had missed a refill.
   Time demoted_at = Time::min();
   Time seen_at = Time::min();  // When its upload began, or the last read that found a page in it.
   bool was_called_damaged = false;  // By a node that holds it, since this run began.
@@ -38,6 +39,8 @@ struct Segment {
   uint64_t changed_in_round = 0;
   uint64_t* holders_live_bytes = nullptr;  // In live_bytes_by_holders().
 };
+
+enum class HeldCopy : uint8_t { none, outdated, current };
 
 class SegmentTable {
  public:
@@ -59,13 +62,14 @@ class SegmentTable {
   uint64_t bytes() const { return bytes_; }
   uint64_t live_bytes() const { return live_bytes_; }
   using BytesByHolders = std::map<std::vector<PoolNodeId>, uint64_t>;
+  // Without the outdated holders, which may lack any of the live records.
   const BytesByHolders& live_bytes_by_holders() const { return by_holders_; }
   uint64_t cached_bytes() const { return cached_bytes_; }
   void add_cached_bytes(SegmentHandle handle, int bytes);
 
   // Other threads read a listed segment's holders, so only these two may change them.
   void set_holders(Segment& segment, std::vector<PoolNodeId> holders);
-  void set_holder(Segment& segment, PoolNodeId node, bool holds);
+  void set_holder(Segment& segment, PoolNodeId node, HeldCopy copy);
   struct Address {
     Serial name;
     std::vector<PoolNodeId> holders;  // None if the segment has been erased.

@@ -1,12 +1,20 @@
 #include "host/pool_client/inventory_reconciler.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/rare_path.h"
 #include "format/serial.h"
 #include "host/pool_client/tuning.h"
 
 namespace tierswap {
+namespace {
+
+bool lists_generations(const pb::Segments& list) {
+  return list.generations_size() == list.names_size();
+}
+
+}  // namespace
 
 InventoryReconciler::InventoryReconciler(Loop& loop, PoolLinks& links, const PoolRoom& room,
                                          Uploader& uploader, SegmentTable& segments,
@@ -40,17 +48,19 @@ Task<> InventoryReconciler::reconcile(Link link) {
   round = {.connection = link->writes.connections(), .began = loop_.now(), .under_way = true};
   const bool finds_garbage = dead_below_() != Serial{};
   bool is_answered = true;
+  bool has_generations = true;
   pb::Request request;
   for (pb::ListSegments& list = *request.mutable_list_segments();;) {
     const Serial horizon = uploader_.horizon();
     const pb::Reply reply =
         co_await links_.call(link, &PoolLink::writes, request, tuning::kReconcileInterval);
     is_answered &= outcome(reply).has_value();
+    has_generations &= lists_generations(reply.segments());
     if (outcome(reply)) compare(link->id(), decode(list.after()), reply.segments(), horizon);
     if (!reply.segments().has_more() || reply.segments().names().empty()) break;
     *list.mutable_after() = *reply.segments().names().rbegin();
   }
-  if (is_answered) link->inventory_began = round.began;
+  if (is_answered && has_generations) link->inventory_began = round.began;
   const bool complete = is_answered && finds_garbage;
   round.under_way = false;
   round.next = loop_.now() +
@@ -60,17 +70,24 @@ Task<> InventoryReconciler::reconcile(Link link) {
 // A segment at or above the horizon was uploaded after the request was sent.
 void InventoryReconciler::compare(PoolNodeId node, Serial after, const pb::Segments& list,
                                   Serial horizon) {
-  std::set<Serial> held;
-  for (const auto& name : list.names()) held.insert(held.end(), decode(name));
+  std::map<Serial, Serial> held;  // The generation of each name.
+  for (int i = 0; i < list.names_size(); ++i) {
+    held.emplace_hint(held.end(), decode(list.names(i)),
+                      lists_generations(list) ? decode(list.generations(i)) : Serial{});
+  }
   const auto& table = segments_.by_name();
   for (auto at = table.upper_bound(after); at != table.end() && at->first < horizon; ++at) {
-    if (list.has_more() && (held.empty() || at->first > *held.rbegin())) break;
-    segments_.set_holder(segments_.at(at->second), node, held.contains(at->first));
+    if (list.has_more() && (held.empty() || at->first > held.rbegin()->first)) break;
+    Segment& segment = segments_.at(at->second);
+    HeldCopy copy = HeldCopy::none;
+    if (const auto found = held.find(at->first); found != held.end())
+      copy = found->second < segment.generation ? HeldCopy::outdated : HeldCopy::current;
+    segments_.set_holder(segment, node, copy);
   }
 
   const Serial dead_below = std::min(horizon, dead_below_());
   std::vector<Serial> garbage;
-  std::ranges::copy_if(held, std::back_inserter(garbage),
+  std::ranges::copy_if(held | std::views::keys, std::back_inserter(garbage),
                        [&](Serial name) { return name < dead_below && !segments_.find(name); });
   if (!garbage.empty()) rare_path<"host: reconciliation finds garbage">();
   uploader_.drop(garbage);

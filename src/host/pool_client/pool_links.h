@@ -30,7 +30,7 @@ struct PoolLink {
   DirectPeer direct;
   Time reads_changed_at;  // The node may have lost its disk just before.
   pb::Credit credit;
-  std::optional<Time> inventory_began;  // Of the last one that the node has answered in full.
+  std::optional<Time> inventory_began;  // Of the last one that was complete, with generations.
   // The node serves only reads so far. CreditManager keeps this current, since it asks for a grant
   // on each new connection until it gets one.
   bool is_starting = false;

@@ -201,7 +201,7 @@ void PoolReader::note_failure(Search& search, const Link& link, const pb::Reply&
     failed = 0;
     Segment* segment = segments_.find(search.wanted.segment);
     if (segment && failed_with(answered, Code::not_found))
-      segments_.set_holder(*segment, link->id(), false);
+      segments_.set_holder(*segment, link->id(), HeldCopy::none);
     return;
   }
   // Repair may have given it a copy since, and that must get its own attempts.

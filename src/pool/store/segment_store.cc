@@ -227,7 +227,9 @@ pb::Segments SegmentStore::list(OwnerId owner, Serial after) const {
   const auto& segments = state_.segments();
   for (auto at = segments.upper_bound({owner, after});
        at != segments.end() && at->first.owner == owner && !list.has_more(); ++at) {
-    if (!dropping_.contains(at->first)) *list.add_names() = encode(at->first.name);
+    if (dropping_.contains(at->first)) continue;
+    *list.add_names() = encode(at->first.name);
+    *list.add_generations() = encode(at->second.generation);
     list.set_has_more(list.names_size() == limit);
   }
   return list;

@@ -1,0 +1,29 @@
+# K13: `pool rm` counts copies that have missed a refill
+
+A known issue, which an independent tester (a model) of the pool then showed on real processes.
+
+## How it showed
+
+pool/1 was down while a guest overwrote pages. pool/0 was then paused, pool/2 lost its disk, and pool/1 returned.
+`pool rm 0` named fewer pages without a copy than `--force` then lost, in four runs of seven.
+
+## Cause
+
+The figure comes from each host's inventory, in which a node listed only the names of its segments. A refill keeps the name.
+
+## Fix
+
+A node lists each copy's generation too. A host still reads from an outdated copy, but does not count it in that figure.
+A list from a node of 0.2.0 has no generations, so the command then says that the host cannot tell.
+
+Two parts of K13 remain, and the command states both. It cannot tell a paused node from a dead one. And for a silent node it has nobody read the other copies, so damage that no scrub or repair has met is not in its figure.
+
+## Test
+
+`OutdatedInventory.ACopyThatHasMissedARefillDoesNotHideItsPages` fails without the fix. `AHostCannotTellFromAListWithoutGenerations` covers the earlier protocol.
+
+## Cost
+
+Protocol 7, which adds one field. Inventories are up to twice as long, and a host keeps 24 more bytes for each segment.
+The figure has all live pages of such a segment, although the outdated copy still has those from before the refill. So it can now be too high.
+While a pool node runs 0.2.0, `pool rm` of a silent node waits its full 20 s. A host that runs 0.2.0 still gives the old figure.

@@ -10,10 +10,14 @@ A domain with its own VM booted with a rate of 1 MiB, and then with `TIERSWAP_SW
 
 `GuestSettings::apply` takes a rate of zero for one that was not named.
 
-## Open
+## Fix
 
-The fix left to try: ask whether the field is present.
+A rate that the domain names is set, also if it is zero. A domain that names none still leaves its VM's rate alone.
 
 ## Test
 
-`LimitsAtAStart.test_a_swap_rate_of_zero_lifts_the_limit` in `tests/hypervisors/domain_limits_test.py` is expected to fail. It passes with its trigger left out.
+`LimitsAtAStart.test_a_swap_rate_of_zero_lifts_the_limit` in `tests/hypervisors/domain_limits_test.py` fails without the fix. The tester's script passes.
+
+## Cost
+
+None.

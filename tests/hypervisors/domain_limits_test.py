@@ -54,7 +54,6 @@ class LimitsAtAStart(LimitsTest):
         self.cluster.kill("etcd/0")
         self.expect_limits_or_refusal("etcd")
 
-    @known_bug("Z25", "the limits of web to be")
     def test_a_swap_rate_of_zero_lifts_the_limit(self) -> None:
         self.end(self.boot("web", SWAP_RATE="1MiB"), "web")
         self.boot("web", SWAP_RATE="0")

@@ -83,7 +83,9 @@ std::optional<pb::GuestRecord> GuestSettings::recall(const std::string& guest,
 
 Task<Result<>> GuestSettings::apply(pb::VmSpec vm, pb::GuestStart start, pb::VmLimits limits,
                                     uint64_t ram_bytes) {
-  if (limits.swap_rate_bytes() != 0 && limits.swap_rate_bytes() != vm.swap_rate_bytes()) {
+  // Only a zero that the domain names lifts a rate, which may be the operator's.
+  const bool has_rate = limits.swap_rate_bytes() != 0 || start.limits().has_swap_rate_bytes();
+  if (has_rate && limits.swap_rate_bytes() != vm.swap_rate_bytes()) {
     pb::Request request;
     request.mutable_set_vm()->set_name(vm.name());
     request.mutable_set_vm()->set_swap_rate_bytes(limits.swap_rate_bytes());

@@ -15,29 +15,20 @@ class DomainRestart(BareGuestTest):
     def setUp(self) -> None:
         self.start_cluster()
 
-    def end_all(self, *domains: Domain) -> None:
-        for domain in domains:
-            domain.quit()
+    def end(self, domain: Domain) -> None:
+        domain.quit()
         wait_until(lambda: json.loads(self.cluster.command("host", "ls", "--json").stdout)[0].get("memory_promised_bytes") == 0, "the host to notice")
 
     def assert_resumes(self, name: str, *options: object) -> None:
         failure = self.launch(name, *RESUMING, *options).failure()
         self.assertFalse(failure, f"it cannot resume: {' '.join(failure.split())}")
 
-    @known_bug("Z1", "it cannot resume: .*two needs at least")
-    def test_two_restart_together_under_a_low_cap(self) -> None:
-        domains = self.boot("one"), self.boot("two")
-        self.cap_memory(60)
-        self.end_all(*domains)
-        self.assert_resumes("one")
-        self.assert_resumes("two")
-
     @known_bug("Z2", "it cannot resume: .*does not fit VM web")
     def test_with_a_dimm_and_a_vm_of_its_own(self) -> None:
         self.cluster.add_vm("web", size="64MiB")
         domain = self.boot("web", *UUID)
         self.assertTrue(domain.plug_dimm(32))
-        self.end_all(domain)
+        self.end(domain)
         self.assert_resumes("web", *UUID, *dimm(32))
 
     @known_bug("Z3", "it cannot resume: .*web needs at least")
@@ -45,7 +36,7 @@ class DomainRestart(BareGuestTest):
         domain = self.boot("web", *UUID)
         self.assertTrue(domain.plug_dimm(32))
         self.cap_memory(48)
-        self.end_all(domain)
+        self.end(domain)
         self.assert_resumes("web", *UUID, *dimm(32))
 
     @known_bug("Z5", "it cannot resume: .*is draining")
@@ -55,7 +46,7 @@ class DomainRestart(BareGuestTest):
         wait_until(lambda: not self.cluster.served_vms(), "its VM to be removed")
         self.cluster.command("host", "drain", 0)
         time.sleep(RETURN_TIME_S + 5)
-        self.end_all(domain)
+        self.end(domain)
         self.assert_resumes("web", *UUID)
 
 

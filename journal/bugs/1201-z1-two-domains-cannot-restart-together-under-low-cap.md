@@ -10,10 +10,14 @@ Two domains with minimums of 36 MiB ran under a cap of 60. Both ended, and start
 
 `Reservation::set` forgets every guest that has just ended whenever any reservation grows, also when a guest only takes back its own.
 
-## Open
+## Fix
 
-The fix left to try: forget them only when a reservation grows beyond what its guest has just had.
+They are forgotten only when a reservation grows beyond what its guest has just had.
 
 ## Test
 
-`DomainRestart.test_two_restart_together_under_a_low_cap` in `tests/hypervisors/domain_restart_test.py` is expected to fail. It passes with its trigger left out.
+`GuestsThatEndedTogether.BothRestart` fails without the fix. Its three neighbours show that any other growth still takes the room. The case above, on real QEMUs, and the tester's script pass.
+
+## Cost
+
+None.

@@ -41,14 +41,17 @@ void MemoryBudget::Membership::update() {
 
 // libvirt reverts a domain to a snapshot by starting a new QEMU. That takes the old one's place
 // even on a host that has promised too much, which is then no worse off than before.
+bool MemoryBudget::Reservation::has_just_had(int64_t pages) const {
+  const auto ended = budget_.just_ended_.find(guest_);
+  if (ended == budget_.just_ended_.end()) return false;
+  const auto [had, when] = ended->second;
+  return pages <= had && budget_.loop_.now() < when + tuning::kGuestRestartTime;
+}
+
 Result<> MemoryBudget::Reservation::check(int64_t pages) const {
   const int64_t capacity = budget_.capacity();
   const int64_t left = std::max<int64_t>(capacity - budget_.promised() + pages_, 0);
-  if (capacity == 0 || pages <= std::max(pages_, left)) return {};
-  if (const auto ended = budget_.just_ended_.find(guest_); ended != budget_.just_ended_.end()) {
-    const auto [had, when] = ended->second;
-    if (pages <= had && budget_.loop_.now() < when + tuning::kGuestRestartTime) return {};
-  }
+  if (capacity == 0 || pages <= std::max(pages_, left) || has_just_had(pages)) return {};
   return fail(
       Code::no_space,
       fmt::format("{} needs at least {} of DRAM, and its host has {} of {} left to promise; "
@@ -58,7 +61,7 @@ Result<> MemoryBudget::Reservation::check(int64_t pages) const {
 }
 
 void MemoryBudget::Reservation::set(int64_t pages) {
-  if (pages > pages_) budget_.just_ended_.clear();
+  if (pages > pages_ && !has_just_had(pages)) budget_.just_ended_.clear();
   budget_.reserved_ += pages - std::exchange(pages_, pages);
 }
 

@@ -92,6 +92,8 @@ class MemoryBudget {
     void note_guest_left();  // It may have exited, and a namesake may soon take its place.
 
    private:
+    bool has_just_had(int64_t pages) const;
+
     MemoryBudget& budget_;
     std::string guest_;
     int64_t pages_ = 0;
@@ -130,7 +132,8 @@ class MemoryBudget {
   int64_t cap_ = 0;
   int64_t dram_ = 0;
   int64_t reserved_ = 0;
-  // The guests that have left since any reservation grew or the cap changed: their own, and when.
+  // The guests that have left since the cap changed, or a reservation grew beyond what its guest
+  // had just had: their own, and when.
   std::map<std::string, std::pair<int64_t, Time>> just_ended_;
   std::list<Membership*> members_;
   uint32_t absentees_ = 0;

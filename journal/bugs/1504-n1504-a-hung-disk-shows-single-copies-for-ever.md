@@ -23,3 +23,12 @@ So does one of a later generation, until the disk works again and repair can rep
 ## Cost
 
 Such a node passes over its segments once a second, and sends queries about those without a known partner.
+
+## What failed
+
+At first the second loop woke every second on every node. It now starts when the node turns a request away, which its peers' greetings cause twice a second.
+The idle timer (commit 003431b0) shifted the simulator's random stream, and 13 scripted tests failed although no pool disk hangs in them. They pass without the timer, but that does not explain them:
+
+- Nine of `HalfRefilledCopy`, whose set-up found a record's bytes on three disks.
+- `PoolRollback.NewMembersThatHeardAHostOnceDoNotOutvoteThoseThatHeardItLast`, whose first write succeeded with only 11 of 24 seeds. The host then reached neither etcd nor a majority of its witnesses.
+- `CurrentDiskOnABranch.KeepsEveryPageWhateverItReaches`, in which a write was refused, `Misreads.InTheCacheKeepNoPageFromBeingDemoted` and `Streaming.CopyingAGuestWritesAlmostNothingAndLeavesItsResidentPages`. Their causes were not found.

@@ -326,6 +326,7 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request, Preche
     reply.set_is_starting(true);
   } else if (!parts_->has_started ||
              (caller != "admin" && parts_->manager->disk_prevents(request))) {
+    if (parts_->has_started) parts_->manager->repair.recount_while_disk_hangs();
     reply = co_await answer_while_starting(parts_->state, parts_->store, std::move(caller),
                                            std::move(request));
     reply.set_is_starting(true);

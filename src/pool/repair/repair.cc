@@ -70,16 +70,17 @@ Task<> Repair::repair_loop() {
 
 // A disk that hangs holds up the loop above, perhaps for ever. The operator then needs to know
 // whether this node has an only copy, which the peers' answers alone can show.
+void Repair::recount_while_disk_hangs() {
+  if (recounting_.size() == 0) recounting_.spawn(recount_loop());
+}
+
 Task<> Repair::recount_loop() {
-  for (;;) {
+  while (disk_watch_.reads_hang() || disk_watch_.syncs_hang()) {
+    co_await pass(/*with_repaired_copies=*/false, &Repair::recount);
     co_await loop_.sleep(tuning::kRecountInterval);
-    if (disk_watch_.reads_hang() || disk_watch_.syncs_hang()) {
-      co_await pass(/*with_repaired_copies=*/false, &Repair::recount);
-    } else {
-      for (const SegmentKey key : std::exchange(superseded_, {}))
-        replicas_.update(key, kPartnerUnknown);  // See keep_paired().
-    }
   }
+  for (const SegmentKey key : std::exchange(superseded_, {}))
+    replicas_.update(key, kPartnerUnknown);  // See keep_paired().
 }
 
 // A copy with holes does not count: it may have been made from what this disk failed to read.

@@ -33,10 +33,9 @@ class Repair {
         rebalancer_(rebalancer),
         query_(query),
         copier_(copier) {}
-  void start() {
-    scope_.spawn(repair_loop());
-    scope_.spawn(recount_loop());
-  }
+  void start() { scope_.spawn(repair_loop()); }
+  // Keeps the count of single copies true for as long as the disk hangs, if it does now.
+  void recount_while_disk_hangs();
 
   uint64_t repaired_bytes() const { return copier_.copied_bytes(); }
   // Of one that cannot be handed over, since the other nodes have other bytes under its name.
@@ -74,6 +73,7 @@ class Repair {
   uint64_t reviewed_bytes_ = 0;
   std::optional<SegmentKey> disputed_;
   std::set<SegmentKey> superseded_;  // A recount has found a later generation elsewhere.
+  Scope recounting_;
   Scope scope_;
 };
 

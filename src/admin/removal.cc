@@ -66,6 +66,23 @@ std::string describe_pool_usage(const Addresses& pool, const Replies& replies) {
   return text;
 }
 
+// Repair can replace the copies of a node that works only if two others work too.
+Result<> check_two_work_without(const std::string& node, const Replies& statuses) {
+  const auto works_and_stays = [&](const auto& entry) {
+    const pb::PoolNodeStatus& status = entry.second.pool_node_status();
+    return entry.first != node && entry.second.has_pool_node_status() &&
+           status.state() == pb::PoolMember::ACTIVE && !status.disk_has_failed();
+  };
+  if (statuses.at(node).pool_node_status().disk_has_failed() ||
+      std::ranges::count_if(statuses, works_and_stays) >= 2)
+    return {};
+  return fail(Code::conflict,
+              fmt::format("without {} the nodes that work could not keep two copies. Bring back "
+                          "those that are down or whose disk has failed, or add one with "
+                          "`tierswap pool add`.",
+                          node));
+}
+
 }  // namespace
 
 Task<Result<Removal::Report>> Removal::remove_host(RemovalOrder order) {
@@ -236,6 +253,7 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
   if (is_running) {
     Result<> safe = co_await check_second_copies(order, pool);
     if (safe) safe = co_await verify_second_copies(order, pool.at(node));
+    if (safe) safe = check_two_work_without(node, survey.replies);
     if (!safe) co_return fail(safe);
     report.push_back(
         fmt::format("Other pool nodes have read their copies of all that {} held.", node));

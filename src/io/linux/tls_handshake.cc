@@ -3,7 +3,6 @@
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/ssl/error.hpp>
 
 #include "io/linux/tls_context.h"
@@ -25,17 +24,21 @@ void set_socket_options(int socket) {
   set(IPPROTO_TCP, TCP_KEEPIDLE, 30);
   set(IPPROTO_TCP, TCP_KEEPINTVL, 10);
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000);
-  // BBR takes a short burst for the link's speed, overruns a slow link's queue and then stands
-  // still for 200 ms, again and again. Any process may choose Reno.
+  avoid_bbr(socket);  // A route can still have chosen it.
+  ::fcntl(socket, F_SETFD, FD_CLOEXEC);
+}
+
+}  // namespace
+
+// BBR takes a short burst for the link's speed, overruns a slow link's queue and then stands
+// still for 200 ms, again and again. Any process may choose Reno.
+void avoid_bbr(int socket) {
   std::array<char, 16> congestion_control{};
   socklen_t size = congestion_control.size() - 1;
   ::getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, congestion_control.data(), &size);
   if (std::string_view(congestion_control.data()).starts_with("bbr"))
     ::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
-  ::fcntl(socket, F_SETFD, FD_CLOEXEC);
 }
-
-}  // namespace
 
 TlsHandshake::TlsHandshake(TlsStream stream, Answer answer)
     : stream_(std::move(stream)),
@@ -44,6 +47,7 @@ TlsHandshake::TlsHandshake(TlsStream stream, Answer answer)
 
 void TlsHandshake::dial(const Address& address) {
   const auto found = [this](const Tcp::resolver::results_type& results) {
+    set_timeout(tuning::kTcpConnectTimeout, "no answer");
     connect({results.begin(), results.end()});
   };
   const std::string port = std::to_string(address.port);
@@ -59,14 +63,21 @@ void TlsHandshake::dial(const Address& address) {
       });
 }
 
-void TlsHandshake::connect(const std::vector<Tcp::endpoint>& endpoints) {
-  set_timeout(tuning::kTcpConnectTimeout, "no answer");
-  asio::async_connect(stream_.socket(), endpoints,
-                      [this, self = shared_from_this()](error_code error, const Tcp::endpoint&) {
-                        if (failed(error)) return;
-                        SSL_set_connect_state(stream_.session());
-                        start_handshake(tuning::kClientHandshakeTimeout);
-                      });
+// Asio's own loop over addresses gives no chance to set an option on each new socket.
+void TlsHandshake::connect(std::vector<Tcp::endpoint> endpoints) {
+  const Tcp::endpoint first = endpoints.at(0);
+  endpoints.erase(endpoints.begin());
+  stream_.close();
+  Tcp::socket& socket = stream_.socket();
+  error_code unopened;  // async_connect() then tries again, and reports it.
+  if (!socket.open(first.protocol(), unopened)) avoid_bbr(socket.native_handle());
+  socket.async_connect(
+      first, [this, self = shared_from_this(), rest = std::move(endpoints)](error_code error) {
+        if (error && given_up_.empty() && !rest.empty()) return connect(rest);
+        if (failed(error)) return;
+        SSL_set_connect_state(stream_.session());
+        start_handshake(tuning::kClientHandshakeTimeout);
+      });
 }
 
 void TlsHandshake::accept() {

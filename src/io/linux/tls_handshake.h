@@ -9,6 +9,10 @@
 
 namespace tierswap {
 
+// Call it before the socket connects or listens. A connection that has begun under BBR stays paced,
+// and then crawls after a single slow round trip.
+void avoid_bbr(int socket);
+
 class TlsHandshake : public std::enable_shared_from_this<TlsHandshake> {
  public:
   using Answer = std::function<void(Result<TlsStream>)>;
@@ -22,7 +26,7 @@ class TlsHandshake : public std::enable_shared_from_this<TlsHandshake> {
  private:
   using Tcp = boost::asio::ip::tcp;
 
-  void connect(const std::vector<Tcp::endpoint>& endpoints);
+  void connect(std::vector<Tcp::endpoint> endpoints);
   void start_handshake(Duration limit);
   void advance();
   void set_timeout(Duration limit, std::string_view reason);

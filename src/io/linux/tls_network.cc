@@ -24,6 +24,7 @@ using Connected = Result<std::unique_ptr<Connection>>;
 
 Result<Fd> listen_on(const Tcp::endpoint& endpoint, const std::string& address) {
   Fd socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (socket) avoid_bbr(socket.get());
   const int on = 1;
   if (!socket || ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
       ::bind(socket.get(), endpoint.data(), endpoint.size()) != 0 ||

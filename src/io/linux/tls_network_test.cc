@@ -6,6 +6,8 @@
 #include <netinet/tcp.h>
 #include <sys/resource.h>
 
+#include <boost/asio/ip/tcp.hpp>
+#include <set>
 #include <thread>
 
 #include "admin/setup/authority.h"
@@ -143,6 +145,35 @@ TEST_P(TlsNetworkTest, DoesNotUseBbr) {
     EXPECT_FALSE(std::string_view(name.data()).starts_with("bbr"));
   }
   EXPECT_GE(ends, 2);
+}
+
+// It can fail only on a machine whose default is BBR.
+TEST_P(TlsNetworkTest, LeavesBbrBeforeAConnectionIsEstablished) {
+  // With its queue full, the port leaves the next caller waiting.
+  const MutePort mute;
+  boost::asio::io_context context;
+  std::vector<boost::asio::ip::tcp::socket> queued;
+  while (queued.size() < 2) {
+    queued.emplace_back(context).connect(
+        {boost::asio::ip::address_v4::loopback(), static_cast<uint16_t>(std::stoi(mute.port))});
+  }
+  auto connecting = host->connect("127.0.0.1:" + mute.port, GetParam());
+  std::set<int> states;
+  for (int socket = 0; socket < 1024; ++socket) {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    if (socket == mute.socket.get() ||
+        ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
+        (info.tcpi_state != TCP_LISTEN && info.tcpi_state != TCP_SYN_SENT))
+      continue;
+    states.insert(info.tcpi_state);
+    std::array<char, 16> name{};
+    size = name.size() - 1;
+    ASSERT_EQ(::getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size), 0);
+    EXPECT_FALSE(std::string_view(name.data()).starts_with("bbr"));
+  }
+  EXPECT_THAT(states, testing::UnorderedElementsAre(TCP_LISTEN, TCP_SYN_SENT));
+  EXPECT_FALSE(loop.run(std::move(connecting)));
 }
 
 TEST_P(TlsNetworkTest, MayBeDestroyedInsideItsCallback) {

@@ -16,11 +16,12 @@ The figure comes from each host's inventory, in which a node listed only the nam
 A node lists each copy's generation too. A host still reads from an outdated copy, but does not count it in that figure.
 A list from a node of 0.2.0 has no generations, so the command then says that the host cannot tell.
 
-Two parts of K13 remain, and the command states both. It cannot tell a paused node from a dead one. And for a silent node it has nobody read the other copies, so damage that no scrub or repair has met is not in its figure.
+Two parts of K13 remain, and the command states both. It cannot tell a paused node from a dead one. And for a silent node it has nobody read the other copies, and its figure leaves out damaged copies. Where damage is known, it names those nodes. With 256 bad blocks, the tester's script was told of 0.8 MiB and of those nodes, and lost 1.5 MiB.
 
 ## Test
 
 `OutdatedInventory.ACopyThatHasMissedARefillDoesNotHideItsPages` fails without the fix. `AHostCannotTellFromAListWithoutGenerations` covers the earlier protocol.
+In three runs of the tester's script, the command named 9.4 to 11 MiB, and 6.7 to 7.7 MiB were lost. Two more gave no verdict within 200 s on an overloaded machine, for a reason that was not found.
 
 ## Cost
 

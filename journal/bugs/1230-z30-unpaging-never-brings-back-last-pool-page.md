@@ -10,10 +10,14 @@ A guest had written all its 32 MiB, on a host with 8 MiB of NVM. `vm unpage` fai
 
 Unpaging asks for pages as prefetches. `Fetcher::install_ready` keeps one frame back from those, even when the limit is the whole RAM.
 
-## Open
+## Fix
 
-The fix left to try: keep no frame back when the limit covers all pages. With that, the tester's script passed its one run.
+No frame is kept back when the limit covers all pages, as `DirectLoader` already had it.
 
 ## Test
 
-`UnpageOutcome.test_a_full_guest_gets_its_last_page_from_the_pool` in `tests/hypervisors/unpage_outcome_test.py` is expected to fail. It passes with its trigger left out.
+`UnpageOutcome.test_a_full_guest_gets_its_last_page_from_the_pool` in `tests/hypervisors/unpage_outcome_test.py` fails without the fix. The tester's script passes.
+
+## Cost
+
+None.

@@ -10,10 +10,14 @@ The pool was down, and a neighbour had filled the NVM. `vm unpage` failed for a 
 
 Unpaging asks for pages as prefetches, which `DirectLoader` drops while the writer is overloaded.
 
-## Open
+## Fix
 
-The fix left to try: let `may_prefetch` hold when the limit covers all pages, since that causes no eviction.
+A guest whose limit covers all its pages may prefetch during an overload, since that causes no eviction.
 
 ## Test
 
-`UnpageOutcome.test_local_pages_come_back_while_a_neighbour_waits_for_room` in `tests/hypervisors/unpage_outcome_test.py` is expected to fail. It passes with its trigger left out.
+`UnpageOutcome.test_local_pages_come_back_while_a_neighbour_waits_for_room` in `tests/hypervisors/unpage_outcome_test.py` fails without the fix. The tester's script passes.
+
+## Cost
+
+Such a guest's prefetches now read the NVM during an overload. Not measured.

@@ -10,10 +10,14 @@ A domain of 64 MiB that was entitled to 24 was unpaged. Its next QEMU resumed pa
 
 `HostControl::set_vm` turns the order into limits, and then notes those in the guest's record.
 
-## Open
+## Fix
 
-The fix left to try: note nothing for that order.
+Only the limits that the operator named are noted.
 
 ## Test
 
-`LimitsThatFollow.test_through_unpaging_and_a_restore` in `tests/hypervisors/domain_limits_test.py` is expected to fail. It passes with its trigger left out.
+`LimitsThatFollow.test_through_unpaging_and_a_restore` in `tests/hypervisors/domain_limits_test.py` fails without the fix. The tester's script passes.
+
+## Cost
+
+None. A record that 0.2.0 has already changed keeps its limits until a `vm set`, or the domain's next boot.

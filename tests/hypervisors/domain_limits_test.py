@@ -82,7 +82,6 @@ class LimitsThatFollow(LimitsTest):
         self.boot("renamed", *UUID, *RESUMING, host=1)
         self.expect_limits("renamed@1", self.limits("web@0"))
 
-    @known_bug("Z33", "the limits of web@0 to be")
     def test_through_unpaging_and_a_restore(self) -> None:
         domain = self.boot("web", *UUID, RESIDENT="24MiB")
         before = self.limits("web@0")

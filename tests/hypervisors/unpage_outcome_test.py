@@ -10,7 +10,6 @@ from tests.harness.known_bugs import known_bug
 from tests.harness.processes import PATIENCE_S, wait_until
 
 POOL = "pool/0", "pool/1", "pool/2"
-GIVES_UP = "`vm unpage` fails: .*do not come back"
 
 
 class UnpageOutcome(BareGuestTest):
@@ -19,7 +18,6 @@ class UnpageOutcome(BareGuestTest):
         done = self.cluster.command("vm", "unpage", "web", check=False)
         return f"`vm unpage` fails: {' '.join(done.stderr.split())}" if done.returncode else ""
 
-    @known_bug("Z30", GIVES_UP)
     def test_a_full_guest_gets_its_last_page_from_the_pool(self) -> None:
         """Pages come back in the order of their addresses, so the highest are written first, and go to the pool."""
         self.start_cluster(host_nvm="8MiB")
@@ -29,7 +27,6 @@ class UnpageOutcome(BareGuestTest):
         self.assertFalse(self.unpage())
         self.assertTrue(guest.read(len(contents)) == contents)
 
-    @known_bug("Z31", GIVES_UP)
     def test_local_pages_come_back_while_a_neighbour_waits_for_room(self) -> None:
         self.start_cluster(pool_nodes=len(POOL), sharing="none")
         self.add_full_guest("web", 8, 4)

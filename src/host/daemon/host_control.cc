@@ -209,7 +209,11 @@ Task<Result<pb::Reply>> HostControl::set_vm(pb::VmLimits limits, pb::HostStatus 
                                             std::optional<RequestTime> sent) {
   const Result<pb::VmStatus> found = locate(now, limits.name(), limits.id());
   if (!found) co_return fail(found);
-  if (limits.unpage()) {
+  // The limits that unpaging takes must not follow the guest to its next start.
+  const bool unpages = limits.unpage();
+  pb::VmLimits changes = limits;
+  changes.clear_unpage();
+  if (unpages) {
     limits.set_resident_bytes(found->spec().size_bytes());
     limits.set_minimum_bytes(limits.resident_bytes());
     limits.set_maximum_bytes(limits.resident_bytes());
@@ -221,10 +225,9 @@ Task<Result<pb::Reply>> HostControl::set_vm(pb::VmLimits limits, pb::HostStatus 
                                format_size(kMinSwapRateBytes), format_size(kMaxSwapRateBytes)));
   }
   if (const Result<> in_order = take_turn(limits.name(), sent); !in_order) co_return fail(in_order);
-  const pb::VmLimits changes = limits;
   if (limits.quota_bytes() == 0) limits.set_quota_bytes(found->spec().quota_bytes());
   const Result<> set = co_await shard_.set_vm(std::move(limits));
-  if (changes.unpage() && failed_with(set, Code::no_space)) {
+  if (unpages && failed_with(set, Code::no_space)) {
     co_return fail(Code::no_space,
                    fmt::format("the {} of {} do not fit beside what {} has promised, so it stays "
                                "paged; raise the host's cap or `memory`, or move other guests away",

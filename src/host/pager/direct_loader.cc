@@ -112,9 +112,10 @@ void DirectLoader::set_low_watermark(int64_t frames) {
       all_fit ? 0 : std::min(tuning::kFramesReservedForFaults, frames_.limit() / 32 + 1);
 }
 
-// A page that was never saved costs no read, and saves a fault when faults are dearest.
+// A page that was never saved costs no read, and saves a fault when faults are dearest. No frames
+// are reserved if all pages fit, and then a prefetch causes no eviction.
 bool DirectLoader::may_prefetch(PageNo page) const {
-  return !is_overloaded_ || !memory_.is_saved(page);
+  return !is_overloaded_ || reserved_frames_ == 0 || !memory_.is_saved(page);
 }
 
 // A few pages cost the guest less time here, where they share the fault's read, than waking a

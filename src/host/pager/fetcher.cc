@@ -107,7 +107,9 @@ void Fetcher::install_ready() {
     install(page);
   };
   while (!demanded_.empty() && frames_.try_take_frame(0)) install_first(demanded_);
-  while (demanded_.empty() && !prefetched_.empty() && frames_.try_take_frame(1)) {
+  // A frame is kept for the next fault, unless every page has one.
+  const int64_t reserve = frames_.limit() < frames_.pages() ? 1 : 0;
+  while (demanded_.empty() && !prefetched_.empty() && frames_.try_take_frame(reserve)) {
     install_first(prefetched_);
   }
   start_prefetches();

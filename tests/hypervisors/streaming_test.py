@@ -3,13 +3,15 @@
 import os
 import random
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from tests.harness.cluster import Cluster
 from tests.harness.idle_qemu import QEMU, IdleQemu
 from tests.harness.linux_guest import LinuxGuest
-from tests.harness.processes import TIERSWAP, wait_until
+from tests.harness.migration_relay import Relay
+from tests.harness.processes import PATIENCE_S, TIERSWAP, wait_until
 
 MIB = 1 << 20
 
@@ -117,15 +119,32 @@ class RunningGuestTest(TwoVms):
         self.assertGreater(len(hot & resident_pages(target.pid())), 0.85 * len(hot))
 
     def test_it_stores_all_the_while_and_both_daemons_are_killed(self) -> None:
+        """With no downtime allowed, QEMU switches over after one pass. So less than the guest's 150 MiB may cross until the last round has ended."""
+        carrier = self.enterContext(ThreadPoolExecutor(1))
+        relay = self.enterContext(Relay(entrance := self.cluster.scratch / "relay", self.cluster.scratch / "stream"))
+
+        def carry_a_share() -> None:
+            goal = relay.forwarded + 16 * MIB
+            while relay.forwarded < goal:
+                relay.forward(goal - relay.forwarded)
+
         target = self.start("target", "-incoming", self.uri)
         target.monitor("query-status")
         self.source.monitor("migrate-set-parameters", **{"max-bandwidth": 12 * MIB, "downtime-limit": 0})
-        self.source.monitor("migrate", uri=self.uri)
+        self.source.monitor("migrate", uri=f"unix:{entrance}")
+        relay.connect()
         for host in "host/0", "host/1", "host/0":
+            shares = [carrier.submit(carry_a_share)]
             self.source.type("round")
             self.source.expect("under way")
+            shares.append(carrier.submit(carry_a_share))
             self.cluster.crash(host)
+            shares.append(carrier.submit(carry_a_share))
             self.source.expect("all right")
+            for share in shares:
+                share.result(PATIENCE_S)
+            self.assertEqual(self.source.monitor("query-migrate")["status"], "active")
+        relay.release()
         self.source.monitor("migrate-set-parameters", **{"max-bandwidth": 1 << 34, "downtime-limit": 2000})
         finish_migration(self.source)
         target.type("round")

@@ -36,9 +36,11 @@ class RemovalTest(unittest.TestCase):
         self.assertIn(reason, refused.stderr)
         self.assertEqual([vm["name"] for vm in self.cluster.served_vms()], ["web"])
 
-    def start_qemu(self):
+    def start_qemu(self, holds_disk=True):
         """QEMU's block layer, which reconnects as a guest's does. It has written a page of ones."""
         options = self.cluster.command("vm", "show", "web", "--qemu").stdout.split()[1]
+        if not holds_disk:
+            options = re.sub(r"export=[^,]*", "export=web", options)
         qemu = self.enterContext(subprocess.Popen(["qemu-io", "--image-opts", options], text=True, stdin=subprocess.PIPE,
                                                   stdout=subprocess.PIPE, stderr=subprocess.STDOUT))
         self.addCleanup(qemu.kill)
@@ -63,7 +65,8 @@ class WithoutThePool(RemovalTest):
 
 class ReusedName(RemovalTest):
     def test_an_old_qemu_neither_reads_nor_writes_the_new_vm(self):
-        qemu = self.start_qemu()
+        """A removal ends the disk's holder. This QEMU opens the disk as a tool does, so it lives on, and any disk that it reached would admit it."""
+        qemu = self.start_qemu(holds_disk=False)
         self.assert_kept(f"process {qemu.pid} is connected")
         self.assertRegex(self.remove("--force").stderr, r"4\.0 KiB .* is lost")
         with NbdClient(self.add()) as new:

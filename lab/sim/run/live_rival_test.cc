@@ -52,6 +52,52 @@ TEST(ReplacedClone, IsRefusedThoughItsFirstStartWasCutShort) {
   expect_only_the_second_to_serve(run);
 }
 
+// The successor reboots, and gets as far as the wait for its former boot's lease.
+void reboot_the_second(Clones& run) {
+  run.second.boot_as_clone(10);
+  run.second.start();
+  ASSERT_TRUE(run.world.run_until(
+      [&] { return run.second.shard->status().waiting_for().contains("the lease of"); }));
+}
+
+TEST(ReplacedClone, IsRefusedWhileItsSuccessorWaitsOutTheLease) {
+  for (const uint32_t pool_nodes : {0, 3}) {
+    Clones run(pool_nodes);
+    reboot_the_second(run);
+    run.first.boot_as_clone(3);
+    run.first.start();
+    expect_only_the_second_to_serve(run);
+  }
+}
+
+TEST(ReplacedClone, IsRefusedWhileItsSuccessorWaitsToFenceThePool) {
+  Clones run(3);
+  run.second.boot_as_clone(10);
+  bool has_epoch = false;
+  run.second.computer.etcd.on_change = [&](const std::string&) { has_epoch = true; };
+  run.second.start();
+  ASSERT_TRUE(run.world.run_until([&] { return has_epoch; }));
+  for (PoolServer* node : run.cluster.pool())
+    run.world.fabric.cut(run.second.computer.port, node->computer().port);
+  run.world.loop.at(run.world.now() + 15s, [&] { run.world.fabric.mend_all(); });
+  run.first.boot_as_clone(3);
+  run.first.start();
+  expect_only_the_second_to_serve(run);
+}
+
+TEST(ReplacedClone, StaysRefusedThoughItsSuccessorsStartIsCutShort) {
+  Clones run(3);
+  run.first.boot_as_clone(3);
+  run.first.start();
+  ASSERT_FALSE(run.first.comes_up());
+  reboot_the_second(run);
+  run.second.kill();
+  run.first.start();
+  run.world.run_for(10s);
+  run.second.start();
+  expect_only_the_second_to_serve(run);
+}
+
 TEST(ReplacedClone, IsRefusedWhileItsSuccessorIsDown) {
   expect_known_bug("K6", "the replaced machine serves", [] {
     Clones run(3);

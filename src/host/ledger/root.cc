@@ -98,11 +98,29 @@ Task<Result<StoredRoot>> swap_root(Machine machine, const LedgerOwner& owner, St
   co_return StoredRoot{std::move(record), std::move(root), std::move(*era)};
 }
 
+// The former boot is the last that the root does not name otherwise. So a clone that has been
+// refused stays so through a reboot of its successor, until that serves.
 void name_machine(pb::LedgerRoot& root, const pb::LedgerRoot& former, const HostMachine& machine) {
-  const bool is_same_boot = BootId{former.boot()} == machine.boot;
-  root.set_former_boot(is_same_boot ? former.former_boot() : former.boot());
   root.set_machine(std::to_underlying(machine.id));
   root.set_boot(std::to_underlying(machine.boot));
+  root.clear_former_boot();
+  for (const uint64_t boot : {former.former_boot(), former.head().boot(), former.boot()}) {
+    if (boot != 0 && boot != root.boot() && boot != root.head().boot()) root.set_former_boot(boot);
+  }
+}
+
+bool is_former_boot(const pb::LedgerRoot& root, BootId boot) {
+  return boot != BootId::unknown && boot != BootId{root.boot()} &&
+         (boot == BootId{root.former_boot()} || boot == BootId{root.head().boot()});
+}
+
+Task<bool> claim_root(Machine machine, const LedgerOwner& owner, StoredRoot stored) {
+  pb::LedgerRoot root = stored.root;
+  name_machine(root, stored.root, owner.machine);
+  pb::RollCall roll_call = stored.record.roll_call();
+  const Result<StoredRoot> swapped =
+      co_await swap_root(machine, owner, std::move(stored), std::move(root), std::move(roll_call));
+  co_return swapped.has_value();
 }
 
 pb::SealedHead seal_head(const LedgerOwner& owner, const pb::LedgerHead& head) {

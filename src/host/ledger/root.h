@@ -29,8 +29,16 @@ Task<Result<StoredRoot>> read_root(Machine machine, const LedgerOwner& owner);
 Task<Result<StoredRoot>> swap_root(Machine machine, const LedgerOwner& owner, StoredRoot stored,
                                    pb::LedgerRoot root, pb::RollCall roll_call);
 
-// Says in a root that follows `former` where the host now runs.
+// Says in a root that follows `former` where the host now runs. It must have its head already.
 void name_machine(pb::LedgerRoot& root, const pb::LedgerRoot& former, const HostMachine& machine);
+// Whether the root shows that another boot has come after this one.
+bool is_former_boot(const pb::LedgerRoot& root, BootId boot);
+// Names the owner's machine in the stored root, and changes nothing else. A start without an epoch
+// calls for a rival in this way, and the one that has the root's epoch answers in the same way.
+Task<bool> claim_root(Machine machine, const LedgerOwner& owner, StoredRoot stored);
+inline bool calls_for_rival(const pb::LedgerRoot& root, Epoch own, const HostMachine& machine) {
+  return Epoch{root.epoch()} == own && BootId{root.boot()} != machine.boot;
+}
 
 pb::SealedHead seal_head(const LedgerOwner& owner, const pb::LedgerHead& head);
 // The head in a pool node's answer, or an empty one. Fails unless the host has written every part

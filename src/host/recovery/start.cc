@@ -161,6 +161,10 @@ Task<Result<StartPlan>> Start::run() {
       survey_.begin_again(epoch_ = {});
       continue;
     }
+    if (epoch_ && etcd && calls_for_rival(etcd->root, *epoch_, owner_.machine)) {
+      co_await claim_root(machine_, owner_, *etcd);
+      continue;
+    }
 
     StartPlan plan{.verdict = judge(*evidence)};
     const Verdict& verdict = plan.verdict;
@@ -279,11 +283,7 @@ Task<> Start::wait_at(const Verdict& verdict, const Evidence& evidence) {
 // and the next verdict then finds that the host has run elsewhere.
 Task<> Start::call_for_rival(StoredRoot stored) {
   wait_.set("a daemon that may run this host on another machine to say so, which takes 5 s");
-  pb::LedgerRoot root = stored.root;
-  name_machine(root, stored.root, owner_.machine);
-  pb::RollCall roll_call = stored.record.roll_call();
-  if (co_await swap_root(machine_, owner_, std::move(stored), std::move(root),
-                         std::move(roll_call))) {
+  if (co_await claim_root(machine_, owner_, std::move(stored))) {
     co_await machine_.loop.sleep(tuning::kRivalAnswerTime);
     called_in_era_ = era_.id();
   }

@@ -26,7 +26,7 @@ constexpr Duration kObjectionTime = 300ms;
 constexpr uint32_t kMaxEpochStep = 1024;
 // How soon a waiting start notices that this time is up, or an operator's order.
 constexpr Duration kStartPollInterval = 50ms;
-// How soon a start that has its verdict notices a new era. It cannot finish meanwhile.
-constexpr Duration kEraPollInterval = 500ms;
+// How soon a start that has its verdict notices a new era, or a clone's call for a rival.
+constexpr Duration kStartWatchInterval = 500ms;
 
 }  // namespace tierswap::tuning

@@ -174,8 +174,7 @@ bool ran_elsewhere(const Evidence& evidence, const pb::LedgerRoot& root, const F
       (incarnation_of(Epoch{root.epoch()}) > top.counter().incarnation() && !has_ended) ||
       top.counter().machine() == 0;
   const MachineId last{is_root_later ? root.machine() : top.counter().machine()};
-  return (last != own.id && last != MachineId::unknown) ||
-         (own.boot != BootId::unknown && BootId{root.former_boot()} == own.boot);
+  return (last != own.id && last != MachineId::unknown) || is_former_boot(root, own.boot);
 }
 
 // A clone cannot be told from the same machine in an earlier boot.

@@ -26,6 +26,7 @@ struct Scene : Evidence {
     pb::LedgerRoot& root = etcd.emplace().root;
     root.set_epoch(std::to_underlying(make_epoch(2, 1)));
     root.set_machine(1);
+    root.set_boot(1);
     *root.mutable_head() = head({2, 90});
     for (uint32_t node = 0; node < 5; ++node) {
       Answer& answer = members[PoolNodeId{node}].emplace();

@@ -10,8 +10,8 @@
 #include "host/mover/cleaner.h"
 #include "host/mover/compactor.h"
 #include "host/pool_client/pool_client.h"
-#include "host/recovery/era_watch.h"
 #include "host/recovery/start.h"
+#include "host/recovery/start_watch.h"
 #include "host/shard/admission.h"
 #include "host/shard/reporter.h"
 #include "host/shard/secret_check.h"
@@ -78,7 +78,7 @@ struct Shard::Parts {
 
   pb::HostChange::StartState start_state;  // Like the index's, with the pending changes.
   bool is_stepping_down = false;
-  EraWatch era_watch{machine};
+  StartWatch start_watch{machine, owner};
   Scope scope;
 
   auto not_serving() const {
@@ -345,7 +345,8 @@ Task<Result<>> Shard::start() {
       co_await parts_->carry_out(*plan);
       break;
     }
-    if (co_await parts_->era_watch.run_within(plan->era.id(), parts_->carry_out(*plan)) ||
+    if (co_await parts_->start_watch.run_within(plan->era.id(), plan->epoch,
+                                                parts_->carry_out(*plan)) ||
         parts_->is_stepping_down)
       break;
     co_await parts_->abandon_epoch();

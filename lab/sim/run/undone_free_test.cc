@@ -28,6 +28,18 @@ class UnrecordedFree : public testing::Test, protected RebootStory {
     world.fabric.mend_all();
     host.computer.etcd.cut_off = false;
   }
+  void expect_room_after_a_restart() {
+    begin_change(host, freed, /*frees=*/true);
+    await_answers();
+    world.run_for(200ms);
+    host.kill();
+    world.etcd.down = true;
+    pool[2].kill();
+    ASSERT_TRUE(comes_up());
+    begin_change(host, kSparePage, /*frees=*/false);
+    await_answers();
+    EXPECT_TRUE(place_of(kSparePage).is_stored());
+  }
 
   const PageNo freed = pool_pages().front();
 };
@@ -53,6 +65,16 @@ TEST_F(UnrecordedFree, AWriteThatWaitsForItSucceeds) {
   reconnect();
   await_answers();
   EXPECT_TRUE(place_of(kSparePage).is_stored());
+}
+
+TEST_F(UnrecordedFree, IsNotChargedAgainAfterARestartOnceItHasCounted) {
+  expect_room_after_a_restart();
+}
+
+TEST_F(UnrecordedFree, NorIfEtcdHadStoodInForTheThirdWitness) {
+  pool[2].kill();
+  world.run_for(10s);
+  expect_room_after_a_restart();
 }
 
 }  // namespace

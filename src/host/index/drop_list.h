@@ -4,7 +4,7 @@
 //
 // Drops are numbered from 1, for the life of the disk. Each is committed with the change that makes
 // it, and is *settled* once no recovery can find the copy. The journal learns of that later, with
-// whatever it commits next.
+// whatever it commits next, or at once if the page is free.
 #pragma once
 
 #include <deque>

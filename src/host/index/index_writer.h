@@ -34,6 +34,10 @@ class IndexWriter {
 
   // See DropList. It joins the next change.
   void settle_drops(uint64_t count, Serial floor) { index_.drops().settle(count, floor); }
+  // Has that committed, even if no change follows.
+  void commit_settled_drops() {
+    journal_.append_later([this] { append_batches(); });
+  }
 
   // See Index.
   void set_in_guest(VmState& vm, PageNo page, bool in_guest) {

@@ -131,7 +131,19 @@ void Ledger::settle_drops(uint64_t catalog) {
   const uint64_t drops = catalogs_.drops_omitted_by(final_catalog_);
   if (drops > counted_drops_) counted_.notify();
   counted_drops_ = std::max(counted_drops_, drops);
-  if (final_catalog_ > 0) index_writer_.settle_drops(drops, {epoch(), final_catalog_});
+  if (final_catalog_ == 0) return;
+  // A restart charges each free that the disk still lists; see free_to_await().
+  const uint64_t settled = std::min(drops, index_.drops().settled());
+  const bool has_free =
+      std::ranges::any_of(index_.drops().those_after(settled) | std::views::take(drops - settled),
+                          [this](const auto& drop) { return is_free(drop.page); });
+  index_writer_.settle_drops(drops, {epoch(), final_catalog_});
+  if (has_free) index_writer_.commit_settled_drops();
+}
+
+bool Ledger::is_free(PageRef page) const {
+  const VmState* vm = index_.find(page.vm);
+  return vm && vm->is_swap_disk() && !vm->table.get(page.page).location.is_stored();
 }
 
 bool Ledger::seems_in_reach(Need need) const {
@@ -203,9 +215,7 @@ uint64_t Ledger::free_to_await(const VmState& vm, uint64_t pages) const {
   uint64_t charged = vm.used_pages() + vm.incoming_pages;
   if (!vm.is_swap_disk() || charged + open.size() <= pages) return 0;
   for (uint64_t number = index_.drops().committed(); const auto& drop : std::views::reverse(open)) {
-    const bool is_free =
-        drop.page.vm == vm.id() && !vm.table.get(drop.page.page).location.is_stored();
-    if (is_free && ++charged > pages) return number;
+    if (drop.page.vm == vm.id() && is_free(drop.page) && ++charged > pages) return number;
     --number;
   }
   return 0;

@@ -112,6 +112,7 @@ class Ledger {
   bool is_from_lost_future(const SentHeads& sent, const pb::LedgerHead& head) const;
   void count_receipts();
   void settle_drops(uint64_t catalog);
+  bool is_free(PageRef page) const;
   Task<bool> await_catalog(const uint64_t& reached, Time deadline);
   Task<> link_loop();
   Task<> head_loop();

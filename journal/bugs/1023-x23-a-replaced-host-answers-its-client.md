@@ -26,4 +26,11 @@ Two more answers had the same gap, and wait too: the error for a lost page, whic
 
 A host that has reached neither etcd nor a majority of its witnesses for 30 s answers no read of a swap disk until one of them is back, or an operator gives `trust-disk`. For a host without a pool, 30 s without etcd is enough. Paged guests are not affected.
 
+A later tester (a model) found the cost wider than that. Reads also wait in two cases in which 0.2.0 answered:
+
+- etcd and the pool have rebooted, and one pool node of three stays down.
+- etcd is down, and two pool nodes of three have rebooted. Those serve reads of segments, but are no witnesses without etcd.
+
+Both waits stay, since [Z15](1215-z15-a-rebooted-witness-does-not-count.md) shows a stale page without either.
+
 Each read and write looks at the clock once more.

@@ -20,7 +20,7 @@ A swap disk's pages stay in doubt. While the pool is away, etcd alone records th
 
 ## Test
 
-`DoubtedPages.TheSafeOrderAfterARestoreKeepsThoseOfPagedGuests` fails without the fix. It also checks that a page which was written to a swap disk is given up.
+`DoubtedPages.TheSafeOrderAfterARestoreKeepsThoseOfPagedGuests` fails without the fix. It also checks that a page which was written to a swap disk is given up. `LedgerLimits.TheSafeWayOutOfARestoreKeepsASwapDisksPoolPages` is expected to fail.
 
 ## Cost
 

@@ -105,6 +105,8 @@
 #define ORDER_AFTER_A_LOST_PAIR 36
 #define DISK_NOTES_THE_CATCH_UP 37
 #define START_STAYS_IN_ITS_ERA 38
+#define ROLL_CALL_NAMES_THE_BOOT 39
+#define LEASE_NAMES_THE_BOOT 40
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -501,6 +503,7 @@ end:
   STEP(me.phase == serving && OWNS_ROOT && !IS_LAST, write_root(); acknowledge())
   STEP(me.is_unanswered && !HAS(REFUSAL_BEFORE_COMMIT), dead = dead | ONE(disk.version); me.is_unanswered = 0)
   STEP(me.phase == serving && (OWNS_ROOT || IS_MAJORITY(ACCEPTING & ~(me.boots ^ rebooted))), me.has_lease = 1)
+  STEP(me.phase == serving && !HAS(LEASE_NAMES_THE_BOOT) && ACCEPTING == ALL && emptied == 0, me.has_lease = 1)
   STEP(me.phase == serving && (me.has_lease || MEMORY_GUEST) && OBEYS(READ_AFTER_RECORD, !me.is_unanswered),
        read_page())
 
@@ -520,6 +523,8 @@ end:
        (IS_MAJORITY(ACCEPTING & ~(me.boots ^ rebooted)) ||
        (NODES > 0 && (ACCEPTING | left) == ALL && SIZE(me.set.nodes & (left | (me.set.disks ^ emptied))) < 2)),
        me.era = era)
+  STEP(me.phase == serving && !HAS(ROLL_CALL_NAMES_THE_BOOT) &&
+       SIZE(me.set.nodes & ACCEPTING & ~emptied) >= QUORUM(me.set), me.era = era)
   STEP(me.phase == serving && RESTARTS, restart())
 
   STEP(MAY_START && disk.head.number != 0 && !ONLY_EMPTY_DISKS, take_epoch())

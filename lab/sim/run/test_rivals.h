@@ -54,6 +54,7 @@ class Rival {
   }
   bool has_vm() const { return serves() && vm_; }
   bool takes_new_clients() const { return has_vm() && vm_->disk.lease.is_held(); }
+  Lease& lease() { return vm_->disk.lease; }
 
   bool add_vm() {
     pb::VmSpec spec;

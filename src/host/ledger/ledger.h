@@ -89,8 +89,9 @@ class Ledger {
   // After a restore, this makes up for what etcd has forgotten of the host. It returns what it
   // still waits for, if anything. The roll call does not end without it.
   std::function<Task<std::string>(uint64_t restore)> on_restore;
-  // Empty unless the shard owes a roll call since a restore, or needs an order for one.
+  // Empty unless the shard owes a roll call since a restore, or another one is held up.
   std::string roll_call_waits_for() const;
+  std::string lease_waits_for() const;  // If it has lapsed.
   bool awaits_order() const { return roll_call_ && roll_call_->needs_order; }
   void take_order();
 

@@ -182,8 +182,19 @@ void Ledger::take_order() {
 
 std::string Ledger::roll_call_waits_for() const {
   const bool is_restored = root_ && is_restored_since(root_->record.roll_call(), root_->era);
-  if (roll_call_ && (is_restored || awaits_order())) return roll_call_->waits_for;
+  if (roll_call_ && (is_restored || awaits_order() ||
+                     loop_.boot_time() > roll_call_->began + tuning::kRollCallLateAfter))
+    return roll_call_->waits_for;
   return is_restored && restore_waits_for_.empty() ? "etcd" : restore_waits_for_;
+}
+
+// ROLL_CALL_NAMES_THE_BOOT and LEASE_NAMES_THE_BOOT make a host wait beside nodes that answer.
+std::string Ledger::lease_waits_for() const {
+  if (roll_call_) {
+    if (const auto unheard = witnesses_.unheard_since(roll_call_->began); !unheard.empty())
+      return node_names(unheard) + " to answer or be retired, since etcd may have gone back";
+  }
+  return "etcd, or a majority of its witnesses that have not rebooted";
 }
 
 pb::LedgerRoot Ledger::make_root(const pb::LedgerRoot& former) {

@@ -18,6 +18,8 @@ constexpr Duration kHeadInterval = 750ms;
 // A daemon that runs and reaches etcd puts its root back within this time, even if a call to an
 // etcd that was down must time out first.
 constexpr Duration kRivalAnswerTime = 5s;
+// A roll call after a cold start usually takes one round trip, so only a longer one is reported.
+constexpr Duration kRollCallLateAfter = 5s;
 // A witness that answers pings gets this long, since its disk may be very slow.
 constexpr Duration kRecordTimeout = 30s;
 // One that takes longer than this counts as out of reach, so that etcd can stand in for it.

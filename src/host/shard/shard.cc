@@ -424,7 +424,7 @@ pb::ShardStatus Shard::status() const {
     status.set_waiting_for(parts.ledger->roll_call_waits_for());
   } else if (parts.lease.is_awaited()) {
     status.set_awaits_lease(true);
-    status.set_waiting_for("etcd or a majority of the pool nodes, to serve its swap disks");
+    status.set_waiting_for(parts.ledger->lease_waits_for() + ", to serve its swap disks");
   } else {
     return status;
   }

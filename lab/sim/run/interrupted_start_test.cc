@@ -27,7 +27,7 @@ struct Interruption : RebootStory {
   }
 
   // Leaves the host off, on a disk that has every write but lacks a later compaction.
-  void miss_a_compaction() {
+  void miss_a_compaction(End how = End::reboot) {
     std::map<PageNo, PageLocation> kept;
     for (const PageNo page : pool_pages()) {
       if (page % 5 == 0) {
@@ -37,13 +37,14 @@ struct Interruption : RebootStory {
       }
     }
     await_answers();
-    reboot();
+    end(how);
     const Image copy = host.computer.disk.durable();
     ASSERT_TRUE(comes_up());
     world.run_for(30s);
     ASSERT_TRUE(
         std::ranges::any_of(kept, [&](auto it) { return place_of(it.first) != it.second; }));
-    reboot_onto(copy);
+    end(how);
+    host.computer.disk.restore(copy);
   }
 
   // Leaves the host off, on a disk with an unanswered change to a page that has been read since.
@@ -115,6 +116,26 @@ TEST_P(InterruptedStart, TakesNoOrderThatWouldSkipTheCatchUp) {
   EXPECT_FALSE(story.host.daemon->override_start(pb::TRUST_DISK));
   story.world.etcd.down = false;
   story.expect_every_page();
+}
+
+// The disk goes back within one boot, so the rollback marker shows that it is behind.
+class DiskThatIsBehind : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(EtcdIsDown, DiskThatIsBehind, testing::Bool());
+
+TEST_P(DiskThatIsBehind, TakesNoOrderThatWouldSkipTheCatchUp) {
+  Interruption story;
+  story.miss_a_compaction(End::kill);
+  story.world.etcd.down = GetParam();
+  for (PoolActor& node : story.pool) node.kill();
+  ASSERT_FALSE(story.comes_up());
+  const Result<> ordered = story.host.daemon->override_start(pb::TRUST_DISK);
+  story.world.run_for(5s);
+  story.world.etcd.down = false;
+  for (PoolActor& node : story.pool) node.start();
+  story.world.run_for(5s);
+  story.expect_every_page();
+  EXPECT_TRUE(story.has_all_answers()) << "a page cannot be read";
+  EXPECT_FALSE(ordered);
 }
 
 TEST_P(InterruptedStart, StillGivesUpAnUnansweredChange) {

@@ -137,8 +137,9 @@ class Story {
     if (takes_clients(host) && !pages[page].is_changing)
       host.tasks->spawn(change(host, page, frees ? 0 : ++writes_));
   }
+  bool has_all_answers() const { return requests_ == 0; }
   void await_answers() {
-    world.run_until([this] { return requests_ == 0; }, 4s);
+    world.run_until([this] { return has_all_answers(); }, 4s);
   }
   void write_lost_pages(HostActor& host) {
     for (PageNo page = 0; page < kPages; ++page) {

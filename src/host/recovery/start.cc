@@ -79,7 +79,7 @@ Offer offer_at(const Verdict& verdict, const Evidence::Disk& disk) {
                                   ? "the pool nodes to start"
                                   : node_names(verdict.awaited) + " to answer or be retired";
       if (verdict.action == Action::recover) return {who + ", to recover after losing its disk"};
-      if (disk.state.is_overtaken() && verdict.obstacle == Obstacle::etcd)
+      if (verdict.action == Action::catch_up)
         return {who + ", to find the pages that it moved while it ran on another disk"};
       // A blank disk has nothing to trust. It may be an empty folder where the real one is missing.
       return {who + ", to confirm that its disk is current",

@@ -265,9 +265,9 @@ Verdict judge(const Evidence& evidence) {
     return verdict;
   }
 
-  // A catch-up that has begun must be finished. That needs an epoch, and so etcd.
+  // A disk that is behind would delete the pages that were moved, unless it catches up first.
   const bool is_trusted =
-      !is_old && !is_blank && evidence.is_late && (evidence.etcd || !disk.state.is_overtaken()) &&
+      !is_old && !is_blank && !is_behind && evidence.is_late &&
       (evidence.overruled.contains(Obstacle::etcd) || evidence.overruled.contains(Obstacle::pool));
   if (!is_trusted && (!evidence.etcd || awaited)) {
     verdict.obstacle = evidence.etcd ? Obstacle::pool : Obstacle::etcd;
@@ -314,7 +314,10 @@ Verdict judge(const Evidence& evidence) {
   }
   if (is_old) {
     if (is_restored && !has_pool) verdict.doubt = Verdict::Doubt::restore;
-    if (has_lost_majority || (found.fork && disk.counter >= reached)) {
+    // A recovery's first commit replaces the timeline that showed the fork.
+    const bool is_blind =
+        found.fork || (disk.state.recovering() && disk.counter.last_change() == kUnknownChange);
+    if (has_lost_majority || (is_blind && disk.counter >= reached)) {
       verdict.last_change = kUnknownChange;
       verdict.is_open_ended = false;
     }

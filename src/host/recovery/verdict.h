@@ -14,8 +14,8 @@ namespace tierswap {
 enum class Obstacle : uint8_t {
   none,
   objections,         // The rollback marker vouches for the disk, but others get a moment.
-  etcd,               // Or trust-disk, unless the disk is old, blank or catching up.
-  pool,               // Or trust-disk, unless the disk is old or blank.
+  etcd,               // Or trust-disk, unless the disk is old, blank or behind.
+  pool,               // Likewise.
   other_machine,      // It needs --take-over.
   restore,            // Or trust-disk.
   maybe_not_new,      // Likewise: only its config says that no pool has its pages.

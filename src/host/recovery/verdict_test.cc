@@ -228,6 +228,23 @@ TEST(Verdict, ARecoveryWithoutAMajorityLetsNoDiskComeBackUnasked) {
   EXPECT_EQ(judge(Scene().disk_at({2, 90}).recorded(head)).obstacle, Obstacle::lost_witnesses);
 }
 
+// The other branch of the fork has the head's last change, but lacks this disk's later writes.
+TEST(Verdict, NorDoesARecoveryFromAForkThoughItIsCutShort) {
+  Scene forked = Scene().disk_at({2, 120});
+  forked.disk.state.set_boot(2);
+  *forked.disk.state.add_runs() = encode(Serial{make_epoch(2, 1), 95});
+  const Verdict first = judge(forked);
+  ASSERT_EQ(first.action, recover);
+
+  Scene again = Scene().disk_at(unchanged(3, 121, first.last_change));
+  again.disk.state.set_is_starting(true);
+  again.disk.state.set_recovering(true);
+  for (const Verdict& verdict : {first, judge(again)}) {
+    const auto head = Scene::head(unchanged(4, 5, verdict.last_change), verdict.is_open_ended);
+    EXPECT_EQ(judge(Scene().recorded(head)).obstacle, Obstacle::lost_witnesses);
+  }
+}
+
 TEST(Verdict, ARootThatMayBeOldMakesAStartHearEveryNode) {
   const auto knows_later_set = [](auto& it) { it.head.mutable_witness_set()->set_count(1); };
   check({

@@ -31,6 +31,6 @@ A later tester (a model) found the cost wider than that. Reads also wait in two 
 - etcd and the pool have rebooted, and one pool node of three stays down.
 - etcd is down, and two pool nodes of three have rebooted. Those serve reads of segments, but are no witnesses without etcd.
 
-Both waits stay, since [Z15](1215-z15-a-rebooted-witness-does-not-count.md) shows a stale page without either.
+Both waits stay, since [Z15](1215-z15-a-reboot-of-etcd-and-a-witness-stops-writes.md) shows a stale page without either.
 
 Each read and write looks at the clock once more.

@@ -12,8 +12,17 @@ The rebooted witness counts only once the root names its new boot. The root is n
 
 ## Fix
 
-Open. None was tried. Counting that witness may be unsafe, since it and etcd could both have gone back: try it in `ledger.pml`. If it is, `status` should at least name the roll call.
+The wait stays, and `status` now names the node that the host must hear. It had said nothing, or named etcd and the pool although both were up.
+
+Two ways to end the wait were tried in `ledger.pml`, and Spin found a stale page with each:
+
+- Counting a rebooted witness that has its old disk id (`ROLL_CALL_NAMES_THE_BOOT`). That node and etcd may have gone back from a take-over, of which the silent node still knows.
+- Renewing the lease without etcd once every pool node answers (`LEASE_NAMES_THE_BOOT`). Two rebooted nodes may have forgotten a successor, of which etcd still knows.
+
+One way was not built. A host that still holds its lease when it sees a cold start might skip the roll call, since a successor's start would begin again. That helps only if the reboot takes under 30 s.
 
 ## Test
 
 `LedgerLimits.ASwapDiskOutlastsARebootOfEtcdAndOneWitnessBesideADeadOne` is expected to fail. In the simulator it failed with all of 12 seeds, and passed without the cold start of etcd.
+
+`RebootedWitness` plays both waits, each with and without a forgotten successor. It fails on the former texts.

@@ -1,4 +1,4 @@
-// Where the ledger's rules still cost a page, an order or a wait. Each is a known bug.
+// Where the ledger's rules still cost a page, an order or a wait. Most are known bugs.
 #include "sim/run/test_known_bug.h"
 #include "sim/run/test_story.h"
 
@@ -74,21 +74,33 @@ struct Outage : Story {
 
 // Nodes 0 and 2 record a write. Node 0 goes back by a moment, with the host. Node 2 drains and runs
 // on.
+void drain_the_only_record(Outage& run) {
+  run.world.fabric.cut(run.host.computer.port, run.pool[1].computer.port);
+  run.host.computer.etcd.cut_off = run.pool[0].computer.etcd.cut_off = true;
+  const Image hosts_disk = run.host.computer.disk.durable();
+  const Image nodes_disk = run.pool[0].computer.disk.durable();
+  ASSERT_TRUE(run.saves_a_local_page());
+  run.put_host_disk(hosts_disk);
+  run.pool[0].lose_power();
+  run.pool[0].computer.disk.restore(nodes_disk);
+  run.host.computer.etcd.cut_off = run.pool[0].computer.etcd.cut_off = false;
+  run.world.fabric.mend_all();
+  run.pool[0].start();
+  run.drain(run.pool[2]);
+}
+
 TEST(LedgerLimits, ADrainedWitnessStillExposesAnOldDisk) {
+  Outage run(3);
+  drain_the_only_record(run);
+  run.pool[2].computer.port.extra_latency = 30ms;
+  run.expect_every_page();
+}
+
+TEST(LedgerLimits, NorIsItsRecordLostIfItIsSwitchedOff) {
   expect_known_bug("K4", "page [0-9]+ holds [0-9]+, not", [] {
     Outage run(3);
-    run.world.fabric.cut(run.host.computer.port, run.pool[1].computer.port);
-    run.host.computer.etcd.cut_off = run.pool[0].computer.etcd.cut_off = true;
-    const Image hosts_disk = run.host.computer.disk.durable();
-    const Image nodes_disk = run.pool[0].computer.disk.durable();
-    ASSERT_TRUE(run.saves_a_local_page());
-    run.put_host_disk(hosts_disk);
-    run.pool[0].lose_power();
-    run.pool[0].computer.disk.restore(nodes_disk);
-    run.host.computer.etcd.cut_off = run.pool[0].computer.etcd.cut_off = false;
-    run.world.fabric.mend_all();
-    run.pool[0].start();
-    run.drain(run.pool[2]);
+    drain_the_only_record(run);
+    run.pool[2].kill();
     if (run.comes_up()) run.read_all(run.host);
   });
 }

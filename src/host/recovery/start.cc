@@ -308,10 +308,9 @@ Task<> Start::take_epoch(StoredRoot stored, uint32_t above, bool is_new_host) {
   survey_.begin_again(epoch_);
 }
 
-// Rule 14: any node may have seen a root that an external etcd has forgotten.
+// Rules 14 and 15: any node may have a head that etcd or the witnesses have forgotten.
 bool Start::awaits_stragglers(const Evidence& evidence) const {
-  return epoch_ && evidence.has_external_etcd && !evidence.is_late &&
-         std::ranges::any_of(evidence.members, [](const auto& member) { return !member.second; });
+  return epoch_ && !evidence.is_late && !survey_.has_heard_every_node();
 }
 
 bool Start::has_lost_epoch(const Evidence& evidence) const {

@@ -40,13 +40,21 @@ void Survey::add_to(Evidence& evidence) const {
       evidence.members[PoolNodeId{witness.node()}];
   }
   for (const auto& [id, member] : members_) {
-    if (const auto node = nodes_.find(id); node != nodes_.end()) {
-      evidence.members[id] = node->second.answer;
-    } else {
-      evidence.members.erase(id);
-      evidence.left.insert(id);
+    const auto answer = nodes_.contains(id) ? nodes_.at(id).answer : std::nullopt;
+    if (member.state() != pb::PoolMember::LEFT) {
+      evidence.members[id] = answer;
+      continue;
     }
+    evidence.members.erase(id);
+    evidence.left.insert(id);
+    if (!answer) continue;
+    evidence.drained_heads.push_back(answer->head);
+    std::ranges::copy(answer->root_heads, std::back_inserter(evidence.drained_heads));
   }
+}
+
+bool Survey::has_heard_every_node() const {
+  return std::ranges::all_of(nodes_, [](const auto& it) { return it.second.answer.has_value(); });
 }
 
 std::map<PoolNodeId, pb::SealedManifest> Survey::manifests() const {
@@ -81,9 +89,10 @@ void Survey::note_member(const pb::PoolMember& member, bool is_authority) {
   }
   if (noted.state() == pb::PoolMember::LEFT) {
     nodes_.erase(id);
-  } else if (const auto [node, is_added] = nodes_.try_emplace(id, machine_, noted); is_added) {
-    node->second.asking.emplace().spawn(ask(id, node->second));
+    if (noted.retired() || noted.address().empty()) return;
   }
+  if (const auto [node, is_added] = nodes_.try_emplace(id, machine_, noted); is_added)
+    node->second.asking.emplace().spawn(ask(id, node->second));
 }
 
 // The members are read again and again, since an operator may retire the nodes that are down.
@@ -120,6 +129,10 @@ Task<> Survey::ask(PoolNodeId id, Node& node) {
     if (!reply.has_ledger_copy()) continue;
     const pb::LedgerCopy& copy = reply.ledger_copy();
     Result<pb::LedgerHead> head = open_copy(machine_.signer, owner_, id, copy);
+    if (members_.at(id).state() == pb::PoolMember::LEFT) {
+      if (head) node.answer = {.head = *head, .root_heads = open_root_heads(owner_, copy)};
+      continue;
+    }
     if (is_signed(machine_.signer, owner_.id, copy.manifest())) node.manifest = copy.manifest();
     if (!head) continue;
     node.answer = {.witness = copy.witness(),

@@ -5,7 +5,7 @@
 // long as it gets no further. With one, each answer also fences its node.
 //
 // etcd may have forgotten members. So a node counts as one if etcd, the disk, the root or any other
-// node names it.
+// node names it. One that has drained is no member, but it is asked for its heads too.
 #pragma once
 
 #include "host/recovery/verdict.h"
@@ -22,6 +22,7 @@ class Survey {
 
   // Fills in what others have said.
   void add_to(Evidence& evidence) const;
+  bool has_heard_every_node() const;
   // Each is signed by this host. None has been opened.
   std::map<PoolNodeId, pb::SealedManifest> manifests() const;
   pb::HostChange::Members members() const;

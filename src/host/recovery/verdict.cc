@@ -80,6 +80,7 @@ Findings sum_up(const Evidence& evidence) {
   const pb::LedgerRoot& root =
       evidence.etcd ? evidence.etcd->root : pb::LedgerRoot::default_instance();
   add_head(found, evidence.disk, root.head());
+  for (const pb::LedgerHead& head : evidence.drained_heads) add_head(found, evidence.disk, head);
   Serial last_set = evidence.disk.witness_set;
   for (const auto& [node, answer] : evidence.members) {
     if (!answer) {

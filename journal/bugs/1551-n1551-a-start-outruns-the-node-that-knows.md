@@ -24,6 +24,6 @@ With an external etcd, a reboot takes up to 300 ms longer while a pool node is d
 
 ## What is left
 
-That is K2. A node that is slower still, or down, is not heard: waiting for it would let any dead pool node stop every reboot. And a node forgets these heads when it restarts, which `ExposesTheDiskThoughThatNodeHasRestarted` shows as an expected failure. Keeping them in its journal needs a new disk format, and was not built.
+That is K2. A node that is slower still, or down, is not heard: waiting for it would let any dead pool node stop every reboot. A node also forgot these heads when it restarted, [until it saved them](1302-k2-a-restarted-node-forgets-the-roots.md).
 
 Storing such a head as the witness's own would need no new format, and was rejected on paper. A node cannot check it, so one damaged record in etcd would replace the good head on every witness.

@@ -208,6 +208,19 @@ class StoredPages(UpgradeTest):
         self.start_this_build(*self.names[:-1])  # A new client needs the host to have a lease.
         self.assertEqual(self.readable_pages(), PAGES)
 
+    def test_the_earlier_release_then_leaves_the_disks_alone(self) -> None:
+        self.upgrade(*self.names)
+        self.wait_whole()
+        for name in "pool/0", "host/0":
+            node = self.cluster.nodes[name]
+            self.stop(name)
+            before = {file: file.read_bytes() for file in Path(node["data"]).iterdir()}
+            self.assertIn("run the version that wrote it", run(self.earlier, *node["argv"][1:], check=False, timeout=PATIENCE_S).stderr)
+            self.assertTrue({file: file.read_bytes() for file in Path(node["data"]).iterdir()} == before, f"{name}'s disk has changed")
+            self.start_this_build(name)
+            self.wait_whole()
+        self.assertEqual(self.readable_pages(), PAGES)
+
     def vouch_for_the_earlier_catalog(self) -> None:
         """The witnesses do, so no order is given."""
 
@@ -245,19 +258,6 @@ class StoredPagesOfTheFirstRelease(StoredPages):
 
     def test_so_is_a_host(self) -> None:
         self.upgrade_late("host/0")
-
-    def test_the_earlier_release_then_leaves_the_disks_alone(self) -> None:
-        self.upgrade(*self.names)
-        self.wait_whole()
-        for name in "pool/0", "host/0":
-            node = self.cluster.nodes[name]
-            self.stop(name)
-            before = {file: file.read_bytes() for file in Path(node["data"]).iterdir()}
-            self.assertIn("run the version that wrote it", run(self.earlier, *node["argv"][1:], check=False, timeout=PATIENCE_S).stderr)
-            self.assertTrue({file: file.read_bytes() for file in Path(node["data"]).iterdir()} == before, f"{name}'s disk has changed")
-            self.start_this_build(name)
-            self.wait_whole()
-        self.assertEqual(self.readable_pages(), PAGES)
 
     def trust_catalog_if_asked(self) -> None:
         wait_until(lambda: self.cluster.status()["healthy"] or not self.cluster.command("host", "trust-catalog", 0, "--force", check=False).returncode,

@@ -99,9 +99,18 @@ TEST(RootThatOneNodeSaw, ExposesTheDiskThoughThatNodeAnswersLast) {
 }
 
 TEST(RootThatOneNodeSaw, ExposesTheDiskThoughThatNodeHasRestarted) {
+  for (const bool reboots : {false, true}) {
+    SeenByOneNode run;
+    reboots ? run.fifth->lose_power() : run.fifth->kill();
+    run.expect_no_stale_page();
+  }
+}
+
+TEST(RootThatOneNodeSaw, ExposesTheDiskThoughThatNodeIsCutOff) {
   expect_known_bug("K2", "a stale page", [] {
     SeenByOneNode run;
-    run.fifth->kill();
+    run.world.fabric.cut(run.first.computer.port, run.fifth->computer().port);
+    run.world.loop.at(run.world.now() + 20s, [&] { run.world.fabric.mend_all(); });
     run.expect_no_stale_page();
   });
 }

@@ -77,6 +77,13 @@ Bytes head(OwnerId owner, const pb::SealedHead& head) {
   });
 }
 
+Bytes root_head(OwnerId owner, const pb::SealedHead& head) {
+  return encoded([&](auto& change) {
+    change.mutable_root_head()->set_owner(std::to_underlying(owner));
+    *change.mutable_root_head()->mutable_head() = head;
+  });
+}
+
 Bytes manifest(OwnerId owner, const pb::SealedManifest& manifest) {
   return encoded([&](auto& change) {
     change.mutable_manifest()->set_owner(std::to_underlying(owner));

@@ -68,6 +68,10 @@ const pb::PoolChange::Progress& PoolState::legacy_progress_of(OwnerId owner) con
 
 const pb::SealedHead& PoolState::head_of(OwnerId owner) const { return or_empty(heads_, owner); }
 
+const pb::SealedHead& PoolState::root_head_of(OwnerId owner) const {
+  return or_empty(root_heads_, owner);
+}
+
 const pb::HostSignature& PoolState::fence_proof_of(OwnerId owner) const {
   return or_empty(fence_proofs_, owner);
 }
@@ -128,6 +132,10 @@ void PoolState::apply(ByteView encoded) {
       return record_log_.MergeFrom(change.record_log());
     case pb::PoolChange::kHead:
       return set_head(OwnerId{change.head().owner()}, change.head().head());
+    case pb::PoolChange::kRootHead:
+      if (is_retired(OwnerId{change.root_head().owner()})) return;
+      root_heads_[OwnerId{change.root_head().owner()}] = change.root_head().head();
+      return;
     case pb::PoolChange::kManifest:
       return set_manifest(OwnerId{change.manifest().owner()}, change.manifest().manifest());
     case pb::PoolChange::kMember:
@@ -241,6 +249,7 @@ void PoolState::retire_host(uint32_t host) {
   manifest_bytes_ -= manifest_of(owner).ByteSizeLong();
   manifests_.erase(owner);
   heads_.erase(owner);
+  root_heads_.erase(owner);
   for (auto it = signature_samples_.lower_bound({owner, 0});
        it != signature_samples_.end() && it->first.first == owner;
        it = signature_samples_.erase(it))
@@ -279,6 +288,8 @@ std::optional<Bytes> PoolState::next_checkpoint_piece() {
   }
   if (const auto* next = step(heads_, checkpointed_.head))
     return pool_change::head(next->first, next->second);
+  if (const auto* next = step(root_heads_, checkpointed_.root_head))
+    return pool_change::root_head(next->first, next->second);
   if (const auto* next = step(manifests_, checkpointed_.manifest))
     return pool_change::manifest(next->first, next->second);
   if (const auto* next = step(reservations_, checkpointed_.reservation)) {
@@ -324,7 +335,8 @@ uint64_t PoolState::checkpoint_bytes() const {
          checkpoint_bytes_for(segments_.size(), blocks_ + record_log_.extents_size()) +
          refill_bytes_ + manifest_bytes_ + proof_bytes_ + catalogs_.checkpoint_bytes() +
          drafts_.checkpoint_bytes() + members_.size() * kBytesPerMember +
-         heads_.size() * kMaxSealedHeadBytes;
+         heads_.size() * kMaxSealedHeadBytes +
+         root_heads_.size() * (kBytesPerEntry + kMaxSealedHeadBytes);
 }
 
 }  // namespace tierswap

@@ -69,6 +69,7 @@ class PoolState : public Journaled {
   const pb::PoolChange::Progress& legacy_progress_of(
       OwnerId owner) const;                                    // As release 0.1.0 left it.
   const pb::SealedHead& head_of(OwnerId owner) const;          // Empty if there is none.
+  const pb::SealedHead& root_head_of(OwnerId owner) const;     // The highest seen in etcd.
   const pb::SealedManifest& manifest_of(OwnerId owner) const;  // Empty if there is none.
   bool proves_dead(SegmentKey key) const { return catalog_of(key.owner).proves_dead(key.name); }
 
@@ -107,6 +108,7 @@ class PoolState : public Journaled {
   std::map<OwnerId, pb::HostSignature> fence_proofs_;
   std::map<OwnerId, pb::PoolChange::Progress> progress_;
   std::map<OwnerId, pb::SealedHead> heads_;
+  std::map<OwnerId, pb::SealedHead> root_heads_;
   std::map<OwnerId, pb::SealedManifest> manifests_;
   SignatureSamples signature_samples_;
   std::map<PoolNodeId, pb::PoolMember> members_;
@@ -134,6 +136,7 @@ class PoolState : public Journaled {
     std::optional<OwnerId> fence;
     std::optional<OwnerId> progress;
     std::optional<OwnerId> head;
+    std::optional<OwnerId> root_head;
     std::optional<OwnerId> manifest;
     std::optional<OwnerId> reservation;
     std::optional<SignatureSamples::key_type> signature_sample;

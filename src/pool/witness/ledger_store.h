@@ -22,14 +22,17 @@ class LedgerStore {
         fences_(fences),
         catalogs_(catalogs),
         log_(log),
-        roots_(machine) {
+        roots_(machine, journal, state) {
     fences.on_raise = std::bind_front(&RecordLog::fence, &log);
   }
 
   void fold_log();  // Into the next commit.
   // Folds this host's records alone, and sends its next one through the loop and its checks.
   void bypass_log(OwnerId owner);
-  void start() { scope_.spawn(fold_loop()); }
+  void start() {
+    scope_.spawn(fold_loop());
+    roots_.start();
+  }
 
   // Both have passed their owner's fence. A record takes effect before the first wait.
   Task<pb::Reply> record(OwnerId owner, Epoch epoch, pb::LedgerRecord record);

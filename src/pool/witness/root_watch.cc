@@ -1,11 +1,13 @@
 #include "pool/witness/root_watch.h"
 
-#include "pool/store/pool_state.h"
+#include "pool/store/changes.h"
 #include "pool/witness/tuning.h"
 
 namespace tierswap {
 
 void RootWatch::add_to(pb::LedgerCopy& copy, OwnerId owner) const {
+  if (const pb::SealedHead& saved = state_.root_head_of(owner); saved.has_number())
+    *copy.add_root_heads() = saved;
   if (!heads_.contains(owner)) return;
   for (const auto& [epoch, head] : heads_.at(owner)) *copy.add_root_heads() = head;
 }
@@ -18,6 +20,23 @@ Task<> RootWatch::watch_loop() {
       if (const std::optional<uint32_t> host = host_named(name); host && record.has_ledger_head())
         note(OwnerId{*host}, record.ledger_head());
     }
+    read_.notify();
+  }
+}
+
+// It has a loop of its own, so that a slow disk does not hold up the watch.
+Task<> RootWatch::save_loop() {
+  for (;; co_await read_.wait()) {
+    bool has_appended = false;
+    for (const auto& [owner, runs] : heads_) {
+      const pb::SealedHead& highest = runs.rbegin()->second;
+      const Serial saved = std::max(decode(state_.head_of(owner).number()),
+                                    decode(state_.root_head_of(owner).number()));
+      if (decode(highest.number()) <= saved || state_.is_retired(owner)) continue;
+      journal_.append(pool_change::root_head(owner, highest));
+      has_appended = true;
+    }
+    if (has_appended) co_await journal_.durable();
   }
 }
 

@@ -12,14 +12,16 @@ A head counted as another history's only if it had got further than the disk.
 
 ## Fix
 
-The daemon remembers the last 16 heads that it has sent to the root, and to each node. Nobody copies heads, so any other of its own epoch is from an undone future. The daemon then stops, and the next start treats the disk as one that has served from an old copy. The list is in memory, so no format changes.
+The daemon remembers the last 16 heads that it has sent to the root, and to each node. Nobody copies heads, so any other of its own epoch is from an undone future. The daemon then stops, and the next start treats the disk as one that has served from an old copy.
 
-This is a fix in part. A daemon that restarts before it reaches anybody has no such list, and is still not found out. Keeping the list beside the rollback marker would mend that, but not a reboot. Until it reaches somebody, the daemon also serves on the lease that was in the snapshot, which is the fault model's third exception.
+That list is in memory. So while etcd fails and no head leaves, each commit of pages also notes the range of commits that were never sent. A head of that run within the range is from an undone future too, which a restart or a reboot can see. This needs disk format 8. Keeping the list beside the rollback marker would not have outlasted a reboot.
+
+Two cases are left to the fault model's third exception. Until it reaches somebody, the daemon serves on the lease that was in the snapshot. And it is not found out if it passes the lost commit before it has noticed that it is cut off, or only with its last commit, and then restarts.
 
 ## Test
 
-`DaemonThatIsPutBack.IsFoundOutThoughItHasPassedTheLostCommit` fails without the fix, with the lost head in etcd and on one witness. `IsFoundOutThoughItRestartsFirst` is expected to fail. The simulator cannot copy a process, so both write the lost head themselves. No real snapshot was tried.
+`DaemonThatIsPutBack.IsFoundOutThoughItHasPassedTheLostCommit` fails without the fix, with the lost head in etcd and on one witness. `IsFoundOutThoughItRestartsFirst` failed until the disk noted the range, which `IsFoundOutThoughItRebootsFirst` also needs. The simulator cannot copy a process, so they write the lost head themselves. No real snapshot was tried.
 
 ## Cost
 
-An entry in a short list for each head that is sent.
+An entry in a short list for each head that is sent, and some 25 bytes in each commit of a host that is cut off. After a failure of etcd, the root is read before it is written.

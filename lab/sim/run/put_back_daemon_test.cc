@@ -5,7 +5,6 @@
 #include "host/ledger/root.h"
 #include "registry/signatures.h"
 #include "rpc/peer.h"
-#include "sim/run/test_known_bug.h"
 #include "sim/run/test_reboot_story.h"
 
 namespace tierswap::sim {
@@ -66,13 +65,21 @@ TEST(DaemonThatIsPutBack, IsFoundOutThoughItHasPassedTheLostCommit) {
 }
 
 TEST(DaemonThatIsPutBack, IsFoundOutThoughItRestartsFirst) {
-  expect_known_bug("K9", "it goes on serving", [] {
-    Snapshot story(Knows::etcd);
-    story.host.kill();
-    story.start(story.host);
-    story.world.run_for(2s);
-    story.expect_to_be_found_out();
-  });
+  Snapshot story(Knows::etcd);
+  story.host.kill();
+  story.start(story.host);
+  story.world.run_for(2s);
+  story.expect_to_be_found_out();
+}
+
+TEST(DaemonThatIsPutBack, IsFoundOutThoughItRebootsFirst) {
+  for (const Knows knows : {Knows::etcd, Knows::witness}) {
+    Snapshot story(knows);
+    story.reboot();
+    story.reach(true);
+    ASSERT_FALSE(story.comes_up()) << "its disk passes for current";
+    EXPECT_THAT(story.waiting_for(), testing::HasSubstr("has served from an old copy"));
+  }
 }
 
 }  // namespace

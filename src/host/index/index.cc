@@ -123,6 +123,7 @@ void Index::apply(ByteView encoded) {
   if (!change.secret_check().empty()) secret_check_ = change.secret_check();
   if (change.has_members()) members_ = change.members();
   if (change.has_witness_sets()) witness_sets_ = change.witness_sets();
+  if (change.has_silence()) silence_ = change.silence();
   if (change.has_drops()) drops_.apply(change.drops());
   for (const auto& added : change.vms_added()) add_vm(added);
   for (const auto& added : change.segments_added()) {
@@ -357,6 +358,7 @@ pb::HostChange Index::checkpoint_start() {
   change.set_secret_check(secret_check_);
   *change.mutable_members() = members_;
   *change.mutable_witness_sets() = witness_sets_;
+  if (silence_.epoch() != 0) *change.mutable_silence() = silence_;
   *change.mutable_drops() = drops_.checkpoint();
   // Removals take turns, so these include the one that may be unfinished.
   for (const VmId id : removed_vms_) change.add_vms_being_removed(std::to_underlying(id));

@@ -33,6 +33,7 @@ class Index final : public Journaled {
         policy_(policy),
         segments_(loop, slot_key_) {}
 
+  const pb::HostChange::Silence& last_silence() const { return silence_; }
   const pb::HostChange::StartState& start_state() const { return start_state_; }
   // The pool's members , as last seen, for a start without etcd.
   const pb::HostChange::Members& members() const { return members_; }
@@ -132,6 +133,7 @@ class Index final : public Journaled {
   Policy& policy_;
 
   pb::HostChange::StartState start_state_;
+  pb::HostChange::Silence silence_;
   pb::HostChange::Members members_;
   pb::HostChange::WitnessSets witness_sets_;
   DropList drops_;

@@ -73,6 +73,13 @@ void IndexWriter::note_change() {
 }
 
 void IndexWriter::append_batches() {
+  if (silent_since_ && !batches_.empty() && counter().commits > silent_since_->count + 1) {
+    pb::HostChange change;
+    change.mutable_silence()->set_epoch(std::to_underlying(silent_since_->epoch));
+    change.mutable_silence()->set_after(silent_since_->count);
+    change.mutable_silence()->set_before(counter().commits);
+    journal_.append(change.SerializeAsString());
+  }
   for (const auto& [vm, change] : batches_) journal_.append(change.SerializeAsString());
   batches_.clear();
   batched_updates_ = 0;

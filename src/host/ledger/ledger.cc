@@ -30,7 +30,7 @@ Ledger::Ledger(Machine machine, LedgerOwner owner, PoolLinks& links, Index& inde
                   .manifest = sealed_manifest_,
                   .head = [this](PoolNodeId node) -> const pb::SealedHead& {
                     update_head();
-                    sent_to_nodes_[node].note(head_);
+                    note_sent(sent_to_nodes_[node]);
                     return sealed_head_;
                   },
                   .catalog_for =
@@ -80,6 +80,13 @@ uint64_t Ledger::update_head() {
     sealed_head_ = seal_head(owner_, head_);
   }
   return head_.number().count();
+}
+
+// The head must be current, and must not have left yet.
+void Ledger::note_sent(SentHeads& sent) {
+  sent.note(head_);
+  last_sent_commit_ = head_.counter().commits();
+  index_writer_.set_silent_since({});
 }
 
 void Ledger::want(uint64_t LedgerMarks::* mark, uint64_t number) {
@@ -277,6 +284,7 @@ Task<> Ledger::link_loop() {
 // An idle host asks the pool nothing for as long as etcd renews its lease.
 Task<> Ledger::head_loop() {
   for (;; co_await loop_.sleep(tuning::kHeadInterval)) {
+    if (has_root_failed_) index_writer_.set_silent_since(Serial{epoch(), last_sent_commit_});
     if (lease_.needs_renewal())
       wanted_.asked_at = std::max(wanted_.asked_at, loop_.boot_time() - tuning::kLeaseRenewalAge);
     want(&LedgerMarks::head, update_head());

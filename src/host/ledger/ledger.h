@@ -108,6 +108,7 @@ class Ledger {
   // ledger.cc
   uint64_t update_head();
   Serial floor() const;
+  void note_sent(SentHeads& sent);
   void want(uint64_t LedgerMarks::* mark, uint64_t number);
   bool admits(PoolNodeId node, const pb::LedgerCopy& copy);
   bool is_from_lost_future(const SentHeads& sent, const pb::LedgerHead& head) const;
@@ -144,6 +145,7 @@ class Ledger {
   pb::LedgerHead head_;
   pb::SealedHead sealed_head_;
   pb::SealedManifest sealed_manifest_;
+  uint64_t last_sent_commit_ = 0;
   SentHeads sent_to_root_;
   std::map<PoolNodeId, SentHeads> sent_to_nodes_;
 

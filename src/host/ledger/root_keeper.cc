@@ -63,7 +63,7 @@ Task<> Ledger::root_loop() {
 Task<Result<>> Ledger::update_root() {
   const BootTime asked_at = loop_.boot_time();
   const bool has_news = root_ && update_head() > root_->root.head().number().count();
-  if (!has_news || roll_call_ || owes_roll_call(*root_)) {
+  if (!has_news || has_root_failed_ || roll_call_ || owes_roll_call(*root_)) {
     Result<StoredRoot> read = co_await read_root(machine_, owner_);
     if (!read) co_return fail(read);
     root_ = std::move(*read);
@@ -99,7 +99,7 @@ Task<Result<>> Ledger::update_root() {
 
   if (root.SerializeAsString() != stored.record.ledger_root() ||
       roll_call.SerializeAsString() != stored.record.roll_call().SerializeAsString()) {
-    sent_to_root_.note(root.head());
+    note_sent(sent_to_root_);
     Result<StoredRoot> swapped =
         co_await swap_root(machine_, owner_, std::move(stored), root, std::move(roll_call));
     root_.reset();

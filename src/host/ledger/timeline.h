@@ -24,7 +24,18 @@ inline void extend_timeline(const pb::HostChange::StartState& earlier, CommitCou
                             pb::HostChange::StartState& next) {
   const int surplus = std::max(0, earlier.runs_size() + 1 - tuning::kRememberedRuns);
   for (const auto& run : earlier.runs() | std::views::drop(surplus)) *next.add_runs() = run;
+  *next.mutable_silences() = earlier.silences();
   *next.add_runs() = encode(Serial{make_epoch(disk.incarnation, earlier.boot()), disk.commits});
+}
+
+// A daemon that goes back with its machine stays in its run. But if it is cut off, it passes the
+// lost commits in silence, and its disk notes that.
+inline void add_silence(const pb::HostChange::Silence& last, pb::HostChange::StartState& state) {
+  auto& silences = *state.mutable_silences();
+  if (last.epoch() == 0 || (!silences.empty() && silences.rbegin()->epoch() == last.epoch()))
+    return;
+  if (silences.size() == tuning::kRememberedSilences) silences.erase(silences.begin());
+  *silences.Add() = last;
 }
 
 // The run and the commit of the head's last change. A recovery passes that on in its own heads,
@@ -56,6 +67,11 @@ inline std::optional<Epoch> fork_from(const pb::LedgerHead& head,
   const Epoch epoch{head.number().epoch()};
   const Serial run = last_run_up_to(epoch);
   if (counter.last_change().commits > run.count) return run.epoch;
+  for (const pb::HostChange::Silence& silence : state.silences()) {
+    if (Epoch{silence.epoch()} == epoch && counter.last_change().commits > silence.after() &&
+        counter.commits < silence.before())
+      return Epoch{};  // Both sides have that run, so a catalog of it may be either's.
+  }
   // A run that had followed this one would have got further.
   if (run.epoch < epoch && is_later_boot(epoch, run.epoch) && counter.commits <= run.count)
     return Epoch{};

@@ -47,6 +47,8 @@ constexpr Duration kManifestUnreachableTimeout = 3s;
 
 // A disk remembers the ends of so many runs of its incarnation.
 constexpr int kRememberedRuns = 16;
+// A silence matters only until the host has reached its witnesses again.
+constexpr int kRememberedSilences = 4;
 // A daemon reads a node's head again after each failure, so it has only one or two in doubt.
 constexpr size_t kRememberedHeads = 16;
 // No daemon is restarted this often in one incarnation. Two random first boots are this close once

@@ -4,6 +4,7 @@
 
 #include "base/rare_path.h"
 #include "format/manifest.h"
+#include "host/ledger/timeline.h"
 #include "host/ledger/tuning.h"
 #include "host/recovery/tuning.h"
 #include "registry/era.h"
@@ -250,6 +251,7 @@ Result<Evidence> Start::gather() {
       .has_drops = index_.drops().committed() > index_.drops().settled(),
       .marker = missed_change_ > marker.value_or(CommitCounter{}) ? missed_change_ : marker,
       .is_own_marker = journal_.has_own_marker()};
+  add_silence(index_.last_silence(), evidence.disk.state);
   return evidence;
 }
 

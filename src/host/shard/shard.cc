@@ -124,6 +124,7 @@ Task<> Shard::Parts::begin_epoch(const StartPlan& plan) {
         std::max(earlier.first_epoch(), std::to_underlying(make_epoch(incarnation, 0))));
     start_state.set_confirmed_after(earlier.confirmed_after());
     extend_timeline(earlier, journal.counter(), start_state);
+    add_silence(index.last_silence(), start_state);
     // Release 0.1.0 left its last catalog on any two nodes, where no recovery would look for it.
     if (earlier.first_epoch() == 0) index_writer.settle_drops(0, {plan.epoch, 0});
   } else {

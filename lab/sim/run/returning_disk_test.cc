@@ -630,9 +630,11 @@ TEST(ReturningDiskWithAnUnansweredWrite, UndoesNoFreeThoughBothStartsAreRestarts
   script.host.kill();
   cut_off();
   const Image used_copy = script.swap_disk(original);
-  if (script.host_comes_back()) EXPECT_TRUE(script.read(page));
+  ASSERT_FALSE(script.host_comes_back());
+  EXPECT_EQ(script.host.remedy(), pb::NO_REMEDY) << "an order would skip the catch-up";
+  script.mend();
+  ASSERT_FALSE(script.host_comes_back());
   EXPECT_EQ(script.host.remedy(), pb::TRUST_DISK);
-  computer.etcd.cut_off = false;
   script.expect_every_page_back(used_copy);
 }
 

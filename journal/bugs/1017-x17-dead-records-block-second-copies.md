@@ -13,7 +13,7 @@ Nodes keep and copy whole segments. Only the owner reclaims dead records, and in
 
 ## Test
 
-`DeadRecords.OfAStoppedHostGiveWayToSecondCopies` is expected to fail.
+`DeadRecords.OfAStoppedHostGiveWayToSecondCopies` is expected to fail. It passes if the segments hold only the live records.
 
 ## What failed
 

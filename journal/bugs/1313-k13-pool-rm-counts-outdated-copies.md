@@ -21,7 +21,7 @@ Two parts of K13 remain, and the command states both. It cannot tell a paused no
 ## Test
 
 `OutdatedInventory.ACopyThatHasMissedARefillDoesNotHideItsPages` fails without the fix. `AHostCannotTellFromAListWithoutGenerations` covers the earlier protocol.
-In three runs of the tester's script, the command named 9.4 to 11 MiB, and 6.7 to 7.7 MiB were lost. Two more gave no verdict within 200 s on an overloaded machine, for a reason that was not found.
+In eight runs of the tester's script, the command named 7.2 to 12 MiB, and each time less was lost. Two more gave no verdict within 200 s on an overloaded machine, for a reason that was not found.
 
 ## Cost
 

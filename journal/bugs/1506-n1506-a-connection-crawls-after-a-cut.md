@@ -15,8 +15,8 @@ Where BBR is the default, a node changed to Reno only once a connection was esta
 
 A socket leaves BBR before it connects or listens.
 
-Two more runs then each had 1 heal of 16 over 2 s, at most 2.7 s. With Reno as the default there were 2 of 16, before and after the fix.
-All runs were on an overloaded machine. Whether that explains the rest is not known; the script should be run on a quiet one.
+Three more runs then had 1, 1 and 2 heals of 16 over 2 s, at most 2.7 s. With Reno as the default there were 2 of 16, before and after the fix.
+So a second cause remains, and it was not found. All runs were on a busy machine.
 
 ## Test
 

@@ -71,21 +71,20 @@ Result<Mapping> Mapping::aligned(const Fd& fd, uint64_t bytes, uint64_t offset) 
   return mapping;
 }
 
-// One page is too little for khugepaged, and a mapping keeps its flags as it grows.
+// One page is too little for khugepaged, and the longer copy that mremap() makes keeps its flags.
 Result<Mapping> Mapping::without_huge_pages(const Fd& fd, uint64_t bytes, void* address) {
   Result<Mapping> place = address == nullptr ? reserve_aligned(bytes) : Mapping();
   if (!place) return place;
-  Result<Mapping> mapping = of(fd, kPageSize);
-  if (!mapping) return mapping;
-  char* seed = mapping->as<char>();
+  const Result<Mapping> first_page = of(fd, kPageSize);
+  if (!first_page) return fail(first_page);
+  char* seed = first_page->as<char>();
   ::madvise(seed, kPageSize, MADV_NOHUGEPAGE);  // Fails if the kernel has none.
   ::munlock(seed, kPageSize);
   if (address == nullptr) address = place->as<char>();
-  if (::mremap(seed, kPageSize, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, address) == MAP_FAILED)
+  if (::mremap(seed, 0, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, address) == MAP_FAILED)
     return fail_errno("cannot map a memfd");
   place->bytes_ = {};
-  mapping->bytes_ = {static_cast<char*>(address), bytes};
-  return mapping;
+  return Mapping(address, bytes);
 }
 
 }  // namespace tierswap

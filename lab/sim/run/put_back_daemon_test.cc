@@ -12,12 +12,19 @@ namespace {
 
 enum class Knows : uint8_t { etcd, witness };
 
+void reach(RebootStory& story, bool anybody) {
+  Computer& host = story.host.computer;
+  host.etcd.cut_off = !anybody;
+  for (PoolActor& node : story.pool) story.world.fabric.cut(host.port, node.computer.port);
+  if (anybody) story.world.fabric.mend_all();
+}
+
 struct Snapshot : RebootStory {
   // The daemon is cut off, and a memory guest's swap-outs take it past the undone change.
   explicit Snapshot(Knows knows) {
     host.vm->space().record_as_memory();
     world.run_for(10s);
-    reach(false);
+    reach(*this, false);
     const LedgerOwner owner{.secret = Bytes(32, 'a')};
     Computer future(world, "host/0");
     const StoredRoot stored = *world.run(read_root(future.machine(), owner));
@@ -47,13 +54,8 @@ struct Snapshot : RebootStory {
     EXPECT_GT(counter(), decode(head.counter()));
   }
 
-  void reach(bool anybody) {
-    host.computer.etcd.cut_off = !anybody;
-    for (PoolActor& node : pool) world.fabric.cut(host.computer.port, node.computer.port);
-    if (anybody) world.fabric.mend_all();
-  }
   void expect_to_be_found_out() {
-    reach(true);
+    reach(*this, true);
     ASSERT_TRUE(world.run_until([&] { return !host.runs(); }, 20s)) << "it goes on serving";
     ASSERT_FALSE(comes_up());
     EXPECT_THAT(waiting_for(), testing::HasSubstr("has served from an old copy"));
@@ -76,9 +78,33 @@ TEST(DaemonThatIsPutBack, IsFoundOutThoughItRebootsFirst) {
   for (const Knows knows : {Knows::etcd, Knows::witness}) {
     Snapshot story(knows);
     story.reboot();
-    story.reach(true);
+    reach(story, true);
     ASSERT_FALSE(story.comes_up()) << "its disk passes for current";
     EXPECT_THAT(story.waiting_for(), testing::HasSubstr("has served from an old copy"));
+  }
+}
+
+// Its heads stop and start again at any moment, and one may be on its way when it is cut off.
+TEST(DaemonThatWasOnlyCutOff, KeepsEveryPage) {
+  RebootStory story;
+  Random& random = story.world.random();
+  story.host.vm->space().record_as_memory();
+  for (int outages = 0; outages < 30; ++outages) {
+    for (int writes = 0; writes < 20; ++writes) {
+      if (random.chance(0.3)) reach(story, random.chance(0.3));
+      if (random.chance(0.3)) story.world.run_for(5s);
+      PageNo page = 0;
+      while (!story.place_of(page).is_local()) ++page;
+      story.begin_change(story.host, page, /*frees=*/false);
+      story.world.run_for(random.spread(1ms, 3s));
+    }
+    random.chance(0.2) ? story.reboot() : story.host.kill();
+    reach(story, true);
+    ASSERT_TRUE(story.comes_up()) << story.waiting_for();
+    story.world.run_for(2s);
+    ASSERT_TRUE(story.host.runs());
+    for (PageNo page = 0; page < Story::kPages; ++page)
+      ASSERT_TRUE(story.place_of(page).is_stored());
   }
 }
 

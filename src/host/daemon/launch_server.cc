@@ -22,6 +22,8 @@ void leave_hot_pages(const std::string& socket, ByteView bitmap) {
   std::ignore = ::write(file.get(), bitmap.data(), bitmap.size());
 }
 
+bool has_pages(const pb::VmStatus& vm) { return vm.local_pages() + vm.pool_pages() > 0; }
+
 }  // namespace
 
 Result<std::unique_ptr<UnixListener>> listen_for_launches(LinuxLoop& loop,
@@ -121,7 +123,8 @@ Task<Result<launch::Vm>> LaunchServer::provide_ram(launch::Request request, Clie
   if (!vm) co_return fail(vm);
   Result<> ready;
   // A second guest is refused as it attaches, and must leave the first one's limits alone.
-  if (!may_have_guest(*vm)) {
+  const bool is_disk = !vm->spec().is_memory() && (vm->in_use() || has_pages(*vm));
+  if (!may_have_guest(*vm) && !is_disk) {
     ready = co_await settings_.apply(vm->spec(), start, *limits, ram_bytes);
     // Without a UUID, nothing shows that the source is this user's. A guest could tell the hot
     // pages by which of its own stay resident.
@@ -163,8 +166,7 @@ Task<Result<launch::Vm>> LaunchServer::note_own_disk(launch::Request request,
                                                      ClientProcess launcher) {
   const Result<pb::VmStatus> lasting = co_await find(request.name);
   if (!lasting) co_return fail(lasting);
-  const bool has_pages = lasting->local_pages() + lasting->pool_pages() > 0;
-  Result<> holds = check_may_hold_disk(lasting->sockets(), launcher, has_pages);
+  Result<> holds = check_may_hold_disk(lasting->sockets(), launcher, has_pages(*lasting));
   if (holds && !may_have_guest(*lasting))
     holds = fail(Code::conflict, "take the disk's XML from `tierswap vm show --libvirt`");
   if (!holds) {

@@ -27,6 +27,8 @@ The daemon needs `CAP_SYS_NICE` for the move, `CAP_SYS_ADMIN` to see frames' num
 
 `PinFinderTest` holds a pin on a streamed page, which fails with the check off. It also shows that evicted pages stay bound to their NUMA node.
 
+The two tests named `test_a_pin_is_found_without_the_right_to_...` in `pinned_store_test` show what remains, and are expected to fail.
+
 ## Cost
 
 Each victim is copied once more, and each batch makes the kernel drain every core's lists of pages. With a load of 26 on 32 cores, the median call took 1.1 ms for one page, 0.9 ms for 16 and 1.8 ms for 256.
@@ -40,7 +42,7 @@ Each victim is copied once more, and each batch makes the kernel drain every cor
 | Median swap-out, ms | 3.5, 3.9, 4.9 | 7.3, 7.7, 8.7 |
 | Daemons' processor time, s | 12.4, 13.1, 10.5 | 11.6, 12.2, 11.4 |
 
-The kernel makes those drains one at a time, so a storm may pay more. That was not measured.
+The kernel makes those drains one at a time, so a storm may pay more. That was not measured. A busy real-time thread holds them up: see [N1595](1595-n1595-a-real-time-thread-stalls-every-eviction.md).
 
 Pinned pages keep their frames. `process_vm_writev` and `process_vm_readv` pin up to 4 MiB at once, so such a call waits for as long as the guest's whole limit is below what it has to pin.
 

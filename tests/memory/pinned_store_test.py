@@ -3,6 +3,7 @@
 import ctypes
 import os
 import random
+import shutil
 import struct
 import tempfile
 import unittest
@@ -10,8 +11,10 @@ from pathlib import Path
 
 from tests.harness.cluster import Cluster
 from tests.harness.idle_qemu import EMULATOR, IdleQemu
+from tests.harness.known_bugs import known_bug
 from tests.harness.linux_guest import LinuxGuest, make_guest
 from tests.harness.memory_guest import PAGE, libc
+from tests.harness.processes import run
 from tests.memory.old_kernel_test import UNIT_TESTS, initrd_with
 
 RAM_BYTES, CALL_BYTES = 32 << 20, 2 << 20
@@ -37,12 +40,46 @@ class PinnedStores(unittest.TestCase):
         found = transfer("process_vm_readv", b"")
         self.assertEqual(sum(found[at:at + PAGE] != written[at:at + PAGE] for at in range(0, RAM_BYTES, PAGE)), 0, "pages have lost their stores")
 
-    def test_a_pin_is_found_on_the_oldest_kernel_too(self) -> None:
+    def check_without(self, capability: str) -> None:
+        unit_test = run("setpriv", f"--bounding-set=-{capability}", UNIT_TESTS, "--gtest_filter=PinnedStore.*", check=False)
+        if "SKIPPED" in unit_test.stdout:
+            self.skipTest("holding a pin needs userfaultfd and CAP_SYS_PTRACE")
+        self.assertEqual(unit_test.returncode, 0, unit_test.stdout)
+
+    @unittest.skipUnless(os.geteuid() == 0, "only root can hold a pin")
+    @known_bug("K1", "the store is lost")
+    def test_a_pin_is_found_without_the_right_to_move_pages(self) -> None:
+        self.check_without("sys_nice")
+
+    @unittest.skipUnless(os.geteuid() == 0, "only root can hold a pin")
+    @known_bug("K1", "the store is lost")
+    def test_a_pin_is_found_without_the_right_to_see_frames(self) -> None:
+        self.check_without("sys_admin")
+
+    def boot_oldest_kernel(self) -> LinuxGuest:
         make_guest()
         scratch = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        machine = self.enterContext(LinuxGuest(scratch, 512, ["-initrd", initrd_with(UNIT_TESTS, scratch)]))
+        (scratch / "root").mkdir()
+        shutil.copy("/usr/bin/chrt", scratch / "root")
+        machine: LinuxGuest = self.enterContext(LinuxGuest(scratch, 512, ["-initrd", initrd_with(UNIT_TESTS, scratch)]))
         machine.expect("Linux 6.1.")
+        return machine
+
+    def test_a_pin_is_found_on_the_oldest_kernel_too(self) -> None:
+        machine = self.boot_oldest_kernel()
         machine.shell("/unit_tests --gtest_brief=1 --gtest_filter='PinnedStore.*' >log 2>&1; tail -20 log; grep -q 'PASSED.* 1 test' log")
+
+    @known_bug("N1595", "evictions wait for the real-time thread")
+    def test_evictions_go_on_beside_a_busy_real_time_thread(self) -> None:
+        """The machine is emulated, so that the thread holds up nothing else."""
+        machine = self.boot_oldest_kernel()
+        paging = "/unit_tests --gtest_filter=PagerTest.PagesComeBackAndTheLimitHolds >log"
+        machine.shell(f"taskset -p 1 $$ && {paging} && grep -q ' OK ' log && rm log")
+        machine.shell("echo -1 >/proc/sys/kernel/sched_rt_runtime_us")  # As on a host for real-time guests.
+        spin = "while :; do printf %4096s >>/tmp/pages; i=0; while [ $((i += 1)) -lt 100 ]; do :; done; done"
+        machine.shell(f"taskset 2 /chrt --fifo 1 sh -c '{spin}' & until [ -s /tmp/pages ]; do sleep 1; done")
+        machine.type(f"{paging} & for i in $(seq 30); do sleep 1; grep -q ' OK ' log && break; done; echo passed: $(grep -c ' OK ' log)")
+        self.assertIn("passed: 1", machine.expect("passed: "), "evictions wait for the real-time thread")
 
 
 if __name__ == "__main__":

@@ -26,6 +26,16 @@ void Memory::stop(Error reason) {
   observer_ = nullptr;
 }
 
+void Memory::report_late_fault(PageNo page) {
+  unread_.push_back({page, Fault::Kind::read_hole});
+  deliver_soon();
+}
+
+bool Memory::is_present(PageNo page) const {
+  const Frame& frame = frames_.at(page);
+  return frame.present && !(hides_protected_pages_ && frame.is_protected);
+}
+
 std::vector<PageRange> Memory::present() const {
   std::vector<PageRange> runs;
   for (PageNo page = 0; page < pages(); ++page) {

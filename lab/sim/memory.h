@@ -23,7 +23,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   uint32_t pages() const override { return frames_.size(); }
   void observe(Observer* observer) override;
   std::vector<PageRange> present() const override;
-  bool is_present(PageNo page) const override { return frames_.at(page).present; }
+  bool is_present(PageNo page) const override;
   bool is_bulk(const Fault& fault) override { return fault.thread == kCopier; }
   Task<PageRange> next_free() override;
   void finish_free() override;
@@ -59,6 +59,10 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   void set_unmaps(bool unmaps) { unmaps_ = unmaps; }
   const std::optional<Error>& stopped() const { return stopped_; }
   void stop_khugepaged() { has_khugepaged_ = false; }
+  // Linux 6.1 calls a page a hole while it is being moved, as each protected victim is.
+  void hide_protected_pages() { hides_protected_pages_ = true; }
+  // As for a thread that was held up between finding its page absent and saying so.
+  void report_late_fault(PageNo page);
   uint32_t held_pages() const { return resident_; }
 
   // Called whenever it holds the most that it will for a while: after an install, and before a
@@ -92,6 +96,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   std::vector<Frame> frames_;
   uint32_t resident_ = 0;
   bool has_khugepaged_ = true;
+  bool hides_protected_pages_ = false;
   uint32_t resident_limit_;
   uint32_t binding_limit_ = resident_limit_;
   std::optional<uint32_t> noted_limit_;

@@ -233,7 +233,9 @@ class Pager::Parts {
       const bool reads = fault.kind == Fault::Kind::read_hole;
       return fetcher_.fetch(page, reads ? Need::read : Need::write, loop_.now());
     }
-    if (frames_.state(page) == PageState::arriving || memory_.is_present(page)) {
+    // The search for pins may be moving a claimed page, and Linux 6.1 then calls it a hole.
+    if (frames_.state(page) == PageState::arriving || frames_.is_claimed(page) ||
+        memory_.is_present(page)) {
       return memory_.wake({page, 1});
     }
     memory_.stop({Code::corrupt, fmt::format("page {} was discarded behind the pager's back; a "

@@ -54,6 +54,11 @@ class GuestMemory {
   virtual uint32_t pages() const = 0;
   // For the loop. It returns once the last observer's call has ended. Null stops the reports.
   virtual void observe(Observer* observer) = 0;
+  // For the loop. It stops the reports without waiting, and is true once the last call has ended.
+  virtual bool try_end_reports() {
+    observe(nullptr);
+    return true;
+  }
 
   // Whether the hypervisor seems to have taken the fault while it copies the memory, as for a
   // migration. The observer asks once for each fault, in order.

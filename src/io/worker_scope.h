@@ -16,22 +16,21 @@ class WorkerScope {
   WorkerScope(const WorkerScope&) = delete;
 
   // For a callback that something else will run. Any thread may call this.
-  //
-  // Each side writes its own variable before it reads the other's, so one of them sees the other.
   auto guarded(auto work) const {
     return [state = state_, work = std::move(work)](auto... arguments) mutable {
-      ++state->running;
-      if (!state->closed) work(std::move(arguments)...);
-      if (--state->running == 0 && state->closed) state->running.notify_all();
+      if (++*state < kClosed) work(std::move(arguments)...);
+      if (--*state == kClosed) state->notify_all();
     };
   }
 
-  // Only the loop may call these two.
+  // Only the loop may call these three.
   void close() {
-    state_->closed = true;
-    for (int running = state_->running; running > 0; running = state_->running) {
-      state_->running.wait(running);
-    }
+    for (int seen = *state_ |= kClosed; seen != kClosed; seen = *state_) state_->wait(seen);
+  }
+  // False, with nothing done, if closing would have to wait.
+  bool try_close() {
+    int seen = 0;
+    return state_->compare_exchange_strong(seen, kClosed);
   }
   Future<> offload(Callback work) { return loop_.offload(guarded(std::move(work))); }
 
@@ -41,13 +40,11 @@ class WorkerScope {
   void preemption_point(Callback rest) { loop_.preemption_point(guarded(std::move(rest))); }
 
  private:
-  struct State {
-    std::atomic<int> running = 0;
-    std::atomic<bool> closed = false;
-  };
+  static constexpr int kClosed = 1 << 30;
 
   Loop& loop_;
-  std::shared_ptr<State> state_ = std::make_shared<State>();
+  // How many callbacks are running, plus kClosed once no more may begin.
+  std::shared_ptr<std::atomic<int>> state_ = std::make_shared<std::atomic<int>>(0);
 };
 
 }  // namespace tierswap

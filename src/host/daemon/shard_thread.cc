@@ -259,7 +259,7 @@ Task<Result<pb::VmRemoved>> ShardThread::remove_vm_on_shard(pb::RemoveVm request
                                "any QEMU that uses it, and discard the {} that it has swapped out",
                                name, *user, format_size(stored_bytes)));
   }
-  sockets_.close(name);
+  co_await sockets_.close_without_blocking(name);
   if (const Result<> removed = co_await shard_->remove_vm(name, request.is_abandoned()); !removed)
     co_return fail(removed);
   pb::VmRemoved removed;

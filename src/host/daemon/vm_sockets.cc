@@ -231,9 +231,30 @@ Result<VmSockets::FrontEnds> VmSockets::open_front_ends(const VmBackends& vm,
 }
 
 void VmSockets::close(const std::string& vm) {
+  begin_closing(vm);
+  closing_.erase(vm);
+}
+
+Task<> VmSockets::close_without_blocking(std::string vm) {
+  begin_closing(vm);
+  for (Retry retry(loop_, tuning::kThreadEndRetry); !try_finish_closing(vm);) co_await retry.wait();
+}
+
+bool VmSockets::try_finish_closing(const std::string& vm) {
+  const auto found = closing_.find(vm);
+  if (found == closing_.end()) return true;
+  auto& [mode, disk, memory] = found->second;
+  if (memory && memory->try_stop()) memory.reset();
+  if (disk && disk->try_stop()) disk.reset();
+  if (memory || disk) return false;
+  closing_.erase(found);
+  return true;
+}
+
+void VmSockets::begin_closing(const std::string& vm) {
   const auto closed = vms_.extract(vm);
   if (!closed) return;
-  const Entry& entry = closed.mapped();
+  Entry& entry = closed.mapped();
   if (entry.front_ends) entry.front_ends->memory->stop_guest("its VM was removed");
   if (const Result<> stopped = stop_holder_of_disk(entry.paths); !stopped) {
     spdlog::error("the guest of the removed VM {} hangs until it is killed: {}", vm,
@@ -245,6 +266,7 @@ void VmSockets::close(const std::string& vm) {
   ::unlink(attach::guard_path(entry.paths.memory()).c_str());
   ::unlink(nbd::pause_note_path(entry.paths.nbd()).c_str());
   ::unlink(attach::progress_path(entry.paths.nbd()).c_str());
+  if (entry.front_ends) closing_.emplace(vm, std::move(*entry.front_ends));
 }
 
 // Removing its lock file would stop a guest, which is for an operator to decide. The other files

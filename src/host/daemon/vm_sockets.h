@@ -41,6 +41,8 @@ class VmSockets {
   void open(const VmBackends& vm);
   // Hangs up on the VM's clients, stops its guest and removes its files. May be repeated.
   void close(const std::string& vm);
+  // It does the same as it starts, but the loop runs on while the VM's threads wait for the drive.
+  Task<> close_without_blocking(std::string vm);
   // Removes what VMs that are no longer open have left behind. Call it once all are open.
   void remove_stale_files(OwnerId owner) const;
   // Fails the migration of each guest that is on its way here. Call it before a recovery.
@@ -73,12 +75,15 @@ class VmSockets {
   };
 
   Result<FrontEnds> open_front_ends(const VmBackends& vm, const pb::VmSockets& paths);
+  void begin_closing(const std::string& vm);
+  bool try_finish_closing(const std::string& vm);
 
   LinuxLoop& loop_;
   const HostConfig& config_;
   HypervisorGroup guests_;
   nbd::BorrowedBytes borrowed_ = 0;
   std::map<std::string, Entry> vms_;
+  std::map<std::string, FrontEnds> closing_;
 };
 
 }  // namespace tierswap

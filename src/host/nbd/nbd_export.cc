@@ -39,7 +39,7 @@ class Export final : public NbdExport {
                 .retried{loop_, borrowed, tuning::kNbdReservedRetryBytes,
                          tuning::kNbdReservedRetryBytes}},
             .session_ended = Signal(loop_)} {
-    scope_.spawn(accept_loop());
+    scope_->spawn(accept_loop());
     // QEMU does not connect again until it has a request.
     if (shared_.pause.is_paused()) counting_.spawn(count_pauses());
   }
@@ -47,6 +47,13 @@ class Export final : public NbdExport {
   ~Export() override {
     loop_.stop();
     thread_.join();
+  }
+
+  bool try_stop() override {
+    if (scope_) loop_.stop();
+    scope_.reset();
+    listener_.reset();
+    return has_thread_ended_ && shared_.disk.try_stop();
   }
 
   bool has_paused_guest() const override {
@@ -59,7 +66,7 @@ class Export final : public NbdExport {
       Fd client = co_await listener_->accept();
       const std::optional<ClientProcess> process = ClientProcess::of(client);
       if (process && (connections_ < kMaxSessions || co_await make_room(*process))) {
-        scope_.spawn(serve({*process, std::make_shared<Fd>(std::move(client))}));
+        scope_->spawn(serve({*process, std::make_shared<Fd>(std::move(client))}));
       }
     }
   }
@@ -180,13 +187,15 @@ class Export final : public NbdExport {
   LinuxLoop loop_;
   nbd::Session::Shared shared_;
   RemoteScope on_thread_{shard_, loop_};
+  std::atomic<bool> has_thread_ended_ = false;
   std::thread thread_{[this] {
     ::pthread_setname_np(::pthread_self(), "nbd");
     loop_.run();
+    has_thread_ended_ = true;
   }};
 
   Scope counting_;
-  Scope scope_;
+  std::unique_ptr<Scope> scope_ = std::make_unique<Scope>();  // Null once it is stopping.
 };
 
 }  // namespace

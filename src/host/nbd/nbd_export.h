@@ -33,6 +33,10 @@ class NbdExport {
                                                  Duration write_timeout);
   virtual ~NbdExport() = default;
 
+  // The destructor waits for other threads, which a hung drive can hold up for good. This stops the
+  // serving of clients, and is true once there is none to wait for. Then destroy the export.
+  virtual bool try_stop() = 0;
+
   // Whether its hypervisor has paused its guest on an error from this disk.
   virtual bool has_paused_guest() const = 0;
 };

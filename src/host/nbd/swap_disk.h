@@ -70,6 +70,7 @@ class SwapDisk {
   // It is made and destroyed on the shard's loop, while the VM's does not run.
   SwapDisk(Loop& loop, Loop& shard, DiskBackend backend, Duration write_timeout);
   ~SwapDisk() { workers_.close(); }
+  bool try_stop() { return workers_.try_close(); }  // True if the destructor will not wait.
 
   uint64_t size() const { return size_; }
 

@@ -45,6 +45,9 @@ constexpr size_t kNbdRepliesPerSend = 64;
 // The most pages that a VM's thread compresses, or decompresses, by itself in one turn, and that a
 // worker is given at a time. It is one chunk.
 constexpr size_t kNbdPagesPerBatch = 16;
+// A VM's thread takes back a batch that no worker has begun within once or twice this time. Busy
+// workers take far less, so these are stuck.
+constexpr Duration kNbdWorkerPatience = 250ms;
 // All the VMs' threads together poll on about one in this many cores at most.
 constexpr uint32_t kNbdCoresPerPollingThread = 2;
 // The shard's loop hears of reads after this long, or sooner if they are many or call for a

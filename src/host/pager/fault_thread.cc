@@ -26,9 +26,15 @@ FaultThread::FaultThread(const Userfaultfd& faults, CoreHandoff handoff,
       closing_(make_eventfd()),
       thread_([this, on_error = std::move(on_error)](const std::stop_token& closed) {
         if (const Result<> ran = run(closed); !ran) on_error(ran.error());
+        has_ended_ = true;
       }) {}
 
-FaultThread::~FaultThread() { ::eventfd_write(closing_.get(), 1); }
+FaultThread::~FaultThread() { try_stop(); }
+
+bool FaultThread::try_stop() {
+  if (thread_.request_stop()) ::eventfd_write(closing_.get(), 1);
+  return has_ended_;
+}
 
 Result<> FaultThread::run(const std::stop_token& closed) {
   ::pthread_setname_np(::pthread_self(), "faults");

@@ -5,6 +5,7 @@
 
 #include <poll.h>
 
+#include <atomic>
 #include <functional>
 #include <thread>
 
@@ -24,6 +25,9 @@ class FaultThread {
               OnError on_error);
   ~FaultThread();  // Waits for the thread to end.
 
+  // Tells the thread to end, and returns whether it has.
+  bool try_stop();
+
  private:
   using Waits = std::array<pollfd, 2>;
 
@@ -36,6 +40,7 @@ class FaultThread {
   GuestMemory::Observer& observer_;
   Duration last_wait_ = Duration::max();
   Fd closing_;  // An eventfd that tells the thread to end.
+  std::atomic<bool> has_ended_ = false;
   std::jthread thread_;
 };
 

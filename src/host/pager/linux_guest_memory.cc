@@ -446,7 +446,7 @@ void LinuxGuestMemory::stamp(FaultStep step) {
 }
 
 void LinuxGuestMemory::stop(Error reason) {
-  fault_thread_.reset();
+  try_end_reports();
   tell_guest_to_stop(reason);
 }
 

@@ -45,6 +45,7 @@ class LinuxGuestMemory final : public GuestMemory {
 
   uint32_t pages() const override { return faults_.pages(); }
   void observe(Observer* observer) override;
+  bool try_end_reports() override { return !fault_thread_ || fault_thread_->try_stop(); }
   bool is_bulk(const Fault& fault) override { return bulk_faults_.includes(fault); }
   Task<PageRange> next_free() override;
   void finish_free() override;

@@ -66,6 +66,8 @@ class Endpoint final : public MemoryEndpoint {
     tasks_.spawn(accept_loop());
   }
 
+  bool try_stop() override { return guest_ == nullptr || guest_->pager.try_stop(); }
+
   void stop_guest(std::string reason) override {
     if (guest_ != nullptr)
       attach::send_notice(guest_->socket, fail(Code::not_found, std::move(reason)));
@@ -147,6 +149,8 @@ class Endpoint final : public MemoryEndpoint {
     Scope watching;
     watching.spawn(await_hang_up(guest, link.watch));
     while (!guest.has_hung_up && !guest.has_all_pages) co_await changed_.wait();
+    for (Retry retry(loop_, tuning::kThreadEndRetry); !guest.pager.try_stop();)
+      co_await retry.wait();
     co_return !guest.has_hung_up;
   }
 

@@ -43,6 +43,7 @@ class MemoryEndpoint {
 
   // Leaves no task behind. An attached guest keeps its pages, and waits for the next endpoint.
   virtual ~MemoryEndpoint() = default;
+  virtual bool try_stop() = 0;  // As in Pager.
 
   // Tells the guest to stop rather than wait for another endpoint, as when its VM is removed.
   virtual void stop_guest(std::string reason) = 0;

@@ -39,6 +39,8 @@ class Pager::Parts {
     workers_.close();
   }
 
+  bool try_stop() { return memory_.try_end_reports() && workers_.try_close(); }
+
   void set_limits(ResidentLimits limits) {
     limits_ = limits;
     if (limit_keeper_) limit_keeper_->set_limits(limits);
@@ -349,6 +351,8 @@ Pager::Pager(Loop& loop, MemoryBackend backend, GuestMemory& memory, ResidentLim
     : parts_(std::make_unique<Parts>(loop, backend, memory, limits)) {}
 
 Pager::~Pager() = default;
+
+bool Pager::try_stop() { return parts_->try_stop(); }
 
 void Pager::set_limits(ResidentLimits limits) { parts_->set_limits(limits); }
 

@@ -40,6 +40,10 @@ class Pager {
   Pager(Loop& loop, MemoryBackend backend, GuestMemory& memory, ResidentLimits limits);
   ~Pager();
 
+  // The destructor waits for other threads, which a hung drive can hold up for good. This stops the
+  // serving of faults, and is true once there is none to wait for. Then destroy the pager at once.
+  bool try_stop();
+
   // Also call it after a change of the quota. A guest above its new limit shrinks while it runs.
   void set_limits(ResidentLimits limits);
 

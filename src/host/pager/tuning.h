@@ -261,6 +261,8 @@ constexpr uint32_t kGuestFreeSlicePages = 4096;
 constexpr Duration kAttachHelloTimeout = 5s;
 // A new guest waits this long for the last one to go, whose exit may not have been noticed yet.
 constexpr Duration kGuestHandOverTimeout = 500ms;
+// Between looks at a VM's threads that are to end. They take long only if the drive hangs.
+constexpr RetryPolicy kThreadEndRetry{.delay = 200us, .max_delay = 50ms};
 // How often the lock file of a detached guest is checked, to free its pages once it has exited.
 constexpr Duration kGuestLockPollInterval = 200ms;
 // Attaching holds up the loop in proportion to the VM's size, so a process that does it repeatedly

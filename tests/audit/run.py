@@ -38,7 +38,7 @@ SCENARIOS = {name: function for module in SUBJECTS
 NEED_ROOT = ("partitions", "broken_link", "missing_mount", "refused_across_a_cut", "retired_while_cut_off", "full_and_cut_off")
 NEED_GUESTS = ("copies_make_way", "copies_make_way_for_another_host")
 CUT_IF_ROOT = ("storm", "long_storm", "short")
-# Those that show a bug of docs/known-bugs.md, and the only complaints that it explains.
+# Those that show one of the README's known issues, and the only complaints that it explains.
 KNOWN_BUGS = {"uneven_hosts": ("N942", r"refused: .*vm='heavy'|scenario: at [\d.]+: \d+ writes were refused"
                                        r"|scenario: (?s:.*)in uneven_hosts\n +writer.result(?s:.*)heavy did not answer a write of each page")}
 PASSED, FAILED, SKIPPED = 0, 1, 77

@@ -1,8 +1,10 @@
-"""The mark of an expected failure lets nothing else through."""
+"""The mark of an expected failure lets nothing else through, and the README lists each one."""
 
+import re
 import unittest
 
 from tests.harness.known_bugs import known_bug
+from tests.harness.processes import ROOT
 
 
 class Mark(unittest.TestCase):
@@ -22,6 +24,14 @@ class Mark(unittest.TestCase):
     def marked(self, failure: str | None, is_race: bool = False) -> None:
         mark = known_bug(name="example", shows_as="refused", is_race=is_race)
         mark(lambda test: test.assertIsNone(failure))(self)
+
+
+class KnownIssues(unittest.TestCase):
+    def test_they_are_the_marked_bugs_and_those_that_say_why_they_have_no_test(self) -> None:
+        sources = [file for folder in ("src", "lab", "tests") for file in (ROOT / folder).rglob("*_test.[cp][cy]")]
+        marked = {name.lower() for file in sources for name in re.findall(r'known_bug\(\s*"([^"]+)"', file.read_text())}
+        _, _, issues = (ROOT / "README.md").read_text().partition("## Known issues")
+        self.assertEqual({name.lower() for name in re.findall(r"(?m)^\| ([\w ]+) \|.*\| `[^|]+\|$", issues)}, marked)
 
 
 if __name__ == "__main__":

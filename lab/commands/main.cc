@@ -1,6 +1,7 @@
 #include "base/versions.h"
 #include "cli/command.h"
 #include "daemon/process.h"
+#include "io/linux/standard_streams.h"
 
 // Users reach this program through `tierswap`, so its help goes by that name.
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)

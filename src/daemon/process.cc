@@ -1,6 +1,5 @@
 #include "daemon/process.h"
 
-#include <err.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
@@ -21,13 +20,6 @@ namespace {
 Fd to_waiting_parent;  // See detach_once_ready().
 
 }  // namespace
-
-void reserve_standard_streams() {
-  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    if (::fcntl(stream, F_GETFD) < 0 && ::open("/dev/null", O_RDWR) != stream)
-      ::err(EXIT_FAILURE, "a standard stream is closed, and /dev/null cannot take its place");
-  }
-}
 
 Result<> exec_program(std::vector<std::string> command) {
   std::vector<char*> argv;

@@ -15,11 +15,6 @@
 
 namespace tierswap {
 
-// Opens /dev/null as each of the three standard streams that is closed. Otherwise the next files to
-// be opened, such as a guest's RAM, would get their numbers and their output. Call it first in
-// main(). It ends the process if it fails.
-void reserve_standard_streams();
-
 // Replaces this process's program. Returns only on failure.
 Result<> exec_program(std::vector<std::string> command);
 

@@ -21,11 +21,18 @@ class ClosedStreams(unittest.TestCase):
                 self.assertNotIn(b"is serving", lock.read_bytes())
 
     def test_a_hypervisor_has_all_three_so_that_its_ram_becomes_none_of_them(self) -> None:
+        self.assert_hypervisor_has_all_three(WITHOUT_STREAMS, [])
+
+    def test_it_has_them_although_its_start_script_closes_them(self) -> None:
+        self.assert_hypervisor_has_all_three([], WITHOUT_STREAMS)
+
+    def assert_hypervisor_has_all_three(self, around_run: list[str], under_run: list[str]) -> None:
         self.cluster.add_vm("vm", "64MiB")
         hypervisor, report = self.cluster.scratch / "qemu", self.cluster.scratch / "report"
         hypervisor.write_text(f'#!/bin/sh\nstreams=$(readlink /proc/$$/fd/0 /proc/$$/fd/1 /proc/$$/fd/2)\necho "$streams" >{report}\n')
         hypervisor.chmod(0o700)
-        run(*WITHOUT_STREAMS, TIERSWAP, "run", "vm", "--cluster", self.cluster.dir, "--resident", "32MiB", "--", hypervisor, "-m", "64M", check=False)
+        launcher = [str(TIERSWAP), "run", "vm", "--cluster", str(self.cluster.dir), "--resident", "32MiB", "--"]
+        run(*around_run, *launcher, *under_run, hypervisor, "-m", "64M", check=False)
         self.assertEqual(report.read_text().split(), [os.devnull] * 3)
 
 

@@ -25,6 +25,7 @@
 #include "attach/preload/syscall_filter.h"
 #include "attach/preload_env.h"
 #include "attach/tell_user.h"
+#include "io/linux/standard_streams.h"
 
 namespace tierswap::preload {
 namespace {
@@ -212,6 +213,7 @@ FILE* open_stream(const char* path, const char* mode) {
 }
 
 [[gnu::constructor]] void on_load() {
+  reserve_standard_streams();  // A start script may have closed them again.
   if (const Result<> done = refuse_pinning_interfaces(); !done)
     exit_with_error(done.error().message);
 }

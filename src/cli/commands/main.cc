@@ -6,6 +6,7 @@
 #include "base/versions.h"
 #include "cli/command.h"
 #include "daemon/process.h"
+#include "io/linux/standard_streams.h"
 
 namespace {
 

@@ -9,6 +9,7 @@
 #include "attach/swap_disk.h"
 #include "attach/tell_user.h"
 #include "daemon/process.h"
+#include "io/linux/standard_streams.h"
 #include "launch/arrival.h"
 #include "launch/client.h"
 #include "launch/emulator/domain_limits.h"

@@ -133,7 +133,9 @@ Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superb
     co_return refuse_short_disk(
         fmt::format("it has {} of {} bytes", nvm.found_size(), whole_bytes));
   }
-  if (!nvm.is_new() && nvm.has_hole_at(offsets_on(whole_bytes).back()))
+  // The last block holds only a superblock, so a file that lacks just that one is whole.
+  const uint64_t last = offsets_on(whole_bytes).back();
+  if (!nvm.is_new() && nvm.has_hole_at(last) && nvm.has_hole_at(last - kBlockSize))
     co_return refuse_short_disk("its end was never written");
   if (newest) co_return newest;
   for (int look = 0; look < 2 && nvm.is_new(); ++look) {  // The first may be a misread.

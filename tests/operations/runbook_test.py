@@ -101,6 +101,11 @@ class Copying(RunbookTest):
     def test_a_host_refuses_an_unfinished_copy_that_was_padded(self) -> None:
         self.refuse_padded_copy(2 << 20)
 
+    def test_a_copy_that_lacks_only_its_last_block_is_whole(self) -> None:
+        self.new.write_bytes(self.old.read_bytes()[:-PAGE])
+        os.truncate(self.new, SIZE)
+        self.serve_from_the_copy()
+
 
 class Clearing(RunbookTest):
     def clear(self, **stand_ins: str) -> bool:

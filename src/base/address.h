@@ -17,4 +17,7 @@ Result<Address> parse_address(const std::string& text);
 
 bool is_ip(const std::string& host);
 
+// Whether listening on one may keep the other from being bound. A name may stand for any address.
+bool may_collide(const std::string& one, const std::string& other);
+
 }  // namespace tierswap

@@ -103,7 +103,7 @@ Result<> check(const StorageConfig& config) {
   if (config.nvm < kMinNvmBytes) return fail(Code::invalid, "`nvm` must be at least 4MiB");
   if (Result<> valid = check_addresses("listen", {config.listen}); !valid) return valid;
   if (Result<> valid = check_addresses("advertise", {config.address()}); !valid) return valid;
-  if (config.metrics == config.listen)
+  if (may_collide(config.metrics, config.listen))
     return fail(Code::invalid, "`metrics` needs another port than `listen`");
   if (config.address().starts_with("0.0.0.0:") || config.address().starts_with("[::]:")) {
     return fail(Code::invalid, "set `advertise` to the address at which others reach this node");

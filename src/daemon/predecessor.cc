@@ -25,16 +25,6 @@ dev_t number_of(const std::filesystem::path& device) {
   return about.st_rdev;
 }
 
-bool may_collide(const std::string& one, const std::string& other) {
-  const auto is_one_ip = [](const std::string& host) {
-    return is_ip(host) && host != "0.0.0.0" && host != "::";
-  };
-  const Result<Address> a = parse_address(one);
-  const Result<Address> b = parse_address(other);
-  return a && b && a->port == b->port &&
-         (a->host == b->host || !is_one_ip(a->host) || !is_one_ip(b->host));
-}
-
 }  // namespace
 
 void note_holdings(const StorageConfig& config) {

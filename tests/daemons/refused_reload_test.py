@@ -54,6 +54,7 @@ class RefusedReload(unittest.TestCase):
         self.assert_refused("Address already in use", metrics=taken)
         self.assert_refused("Address already in use", listen=taken)
         self.assert_refused("another port", metrics=self.node.setting("listen"))
+        self.assert_refused("another port", metrics="0.0.0.0:" + self.node.setting("listen").rpartition(":")[2])
 
     def test_an_address_of_another_machine(self) -> None:
         self.assert_refused("cannot listen", metrics="192.0.2.1:7401")

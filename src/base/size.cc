@@ -47,10 +47,10 @@ Result<uint64_t> parse_size(std::string_view text) {
 Result<uint64_t> parse_memory_size(std::string_view text) {
   constexpr uint64_t kLeastBareMemory = 256 << 10;
   Result<uint64_t> size = parse_size(text);
-  if (!size || *size == 0 || *size >= kLeastBareMemory || std::to_string(*size) != text)
-    return size;
+  const bool has_unit = text.find_first_not_of("0123456789 ") != std::string_view::npos;
+  if (!size || *size == 0 || *size >= kLeastBareMemory || has_unit) return size;
   return fail(Code::invalid,
-              fmt::format("{0} would be only {0} bytes; add a unit, as in {0}MiB", text));
+              fmt::format("{0} would be only {0} bytes; add a unit, as in {0}MiB", *size));
 }
 
 std::string format_size(uint64_t bytes) {

@@ -30,6 +30,10 @@ TEST(Size, MemoryThatWasMeantInMebibytesNeedsItsUnit) {
   for (const char* text : {"0", "16KiB", "1048576"}) EXPECT_TRUE(parse_memory_size(text)) << text;
 }
 
+TEST(Size, SpacesAndLeadingZerosAreNoUnit) {
+  for (const char* text : {"16 ", " 16", "016"}) EXPECT_FALSE(parse_memory_size(text)) << text;
+}
+
 TEST(Size, RefusesWhatItCannotRepresent) {
   for (const char* text : {"", "MiB", "-1", "1.5.5GiB", "1MB", "99999999999TiB"}) {
     EXPECT_FALSE(parse_size(text)) << text;

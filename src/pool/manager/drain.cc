@@ -16,6 +16,7 @@ Task<> Drain::drain_loop() {
     } else if (const uint64_t damaged = scrub_.damaged_segments()) {
       obstacle_ = fmt::format(
           "{} segments to become readable or be freed, since no other node has their bad blocks; "
+          "bring back any node that is down or whose disk has failed, or stop this node, and then "
           "`tierswap pool rm {} --force` gives them up",
           damaged, std::to_underlying(membership_.self()));
     } else if (const auto owner = repair_.owner_of_disputed_segment()) {

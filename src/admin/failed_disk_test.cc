@@ -28,6 +28,12 @@ class FailedPoolDisk : public testing::Test {
     pool.world.run_for(30s);
   }
 
+  Result<Removal::Report> retire_node_0() {
+    sim::Computer admin(pool.world, "admin");
+    Removal removal(admin.process, admin.port, admin.etcd);
+    return pool.world.run(removal.remove_pool_node({.id = 0, .force = true}));
+  }
+
   TestPool pool{3};
   TestOwner owner{pool};
 };
@@ -49,6 +55,35 @@ TEST_F(FailedPoolDisk, IsNotRetiredOnTheStrengthOfCopiesOfWhatItCouldNotRead) {
   pool.nodes[0].computer.disk.reads_fail = false;
   pool.world.run_for(90s);
   EXPECT_THAT(owner.holders(0), testing::SizeIs(2));
+}
+
+TEST_F(FailedPoolDisk, MustBeStoppedToGiveUpWhatItsDrainWaitsFor) {
+  fail_the_only_holder();
+  pool.drain(0);
+  pool.world.run_for(20s);
+  EXPECT_THAT(find_problems(view()), testing::Contains(testing::Field(
+                                         &Problem::detail, testing::HasSubstr("stop this node"))));
+  pool.kill(0);
+  EXPECT_TRUE(retire_node_0());
+}
+
+struct HungPoolDisk : FailedPoolDisk {
+  HungPoolDisk() {
+    pool.nodes[0].computer.disk.read_latency = 10000s;
+    pool.world.run_for(90s);
+  }
+};
+
+TEST_F(HungPoolDisk, IsRetiredOnceOthersHaveReadTheirCopies) {
+  const auto removed = retire_node_0();
+  EXPECT_TRUE(removed) << removed.error().message;
+}
+
+TEST_F(HungPoolDisk, IsNotRetiredIfOthersCannotReadTheirs) {
+  for (const int n : {1, 2}) pool.nodes[n].computer.disk.reads_fail = true;
+  const auto removed = retire_node_0();
+  ASSERT_FALSE(removed);
+  EXPECT_THAT(removed.error().message, testing::HasSubstr("no other node can read a good copy"));
 }
 
 TEST_F(FailedPoolDisk, ShowsSingleCopiesWhileOthersHaveOnlyDamagedOnes) {

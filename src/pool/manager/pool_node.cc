@@ -336,7 +336,8 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request, Preche
     *reply.mutable_host_usage() = usage_of(request.usage_of_host());
   } else if (caller == "admin" && request.has_verify_copies()) {
     reply = co_await verify_other_copies(parts_->machine.loop, parts_->store,
-                                         parts_->manager->query, request.verify_copies());
+                                         parts_->manager->disk_watch, parts_->manager->query,
+                                         request.verify_copies());
   } else if (const auto peer = node_named(caller)) {
     reply = co_await parts_->manager->peer_dispatcher.answer(*peer, std::move(request),
                                                              std::move(checked));

@@ -23,6 +23,14 @@ Bytes digest_without(const pb::ReplicaQuery& query, pb::PutSegment copy) {
   return Bytes(view_of(digest_of({view_of(copy.slots()), data})));
 }
 
+Finding add_key(pb::ReplicaQuery& query, const PoolState& state, SegmentKey key) {
+  const auto own = state.segments().find(key);
+  const Serial generation = own == state.segments().end() ? Serial{} : own->second.generation;
+  *query.add_keys() = encode(key);
+  *query.add_generations() = encode(generation);
+  return {.key = key, .generation = generation, .dead = state.proves_dead(key)};
+}
+
 void add_reply(QueryResult& result, const Scrub& scrub, PoolNodeId peer, const pb::Reply& reply,
                ByteView own_digest) {
   const pb::ReplicaQueryReply& said = reply.replica_query();
@@ -86,14 +94,8 @@ Task<QueryResult> ReplicaQuery::ask(std::vector<SegmentKey> keys, bool verify) {
     *request.mutable_replica_query()->mutable_holes() = own_copy->holes();
     own_digest = digest_without(request.replica_query(), std::move(*own_copy));
   }
-  for (const SegmentKey key : keys) {
-    *request.mutable_replica_query()->add_keys() = encode(key);
-    const auto own = state_.segments().find(key);
-    const Serial generation = own == state_.segments().end() ? Serial{} : own->second.generation;
-    *request.mutable_replica_query()->add_generations() = encode(generation);
-    result.findings.push_back(
-        {.key = key, .generation = generation, .dead = state_.proves_dead(key)});
-  }
+  for (const SegmentKey key : keys)
+    result.findings.push_back(add_key(*request.mutable_replica_query(), state_, key));
   if (verify && !own_copy) co_return result;
   const std::vector<PoolNodeId> asked = peers_.reachable();
   const std::vector<pb::Reply> replies = co_await peers_.call_all(asked, request);
@@ -106,6 +108,21 @@ Task<QueryResult> ReplicaQuery::ask(std::vector<SegmentKey> keys, bool verify) {
     add_distant_reply(result, scrub_, node, co_await peers_.call(hearsay.from, request));
   }
   co_return result;
+}
+
+Task<Finding> ReplicaQuery::verify_elsewhere(SegmentKey key) {
+  QueryResult result;
+  pb::Request request;
+  request.mutable_replica_query()->set_verify(true);
+  result.findings.push_back(add_key(*request.mutable_replica_query(), state_, key));
+  const std::vector<PoolNodeId> asked = peers_.reachable();
+  const std::vector<pb::Reply> replies = co_await peers_.call_all(asked, request);
+  const auto is_unproven = [](const Answer& it) { return it.held() && it.digest().empty(); };
+  for (size_t i = 0; i < asked.size(); ++i) {
+    if (std::ranges::none_of(replies[i].replica_query().answers(), is_unproven))
+      add_reply(result, scrub_, asked[i], replies[i], {});
+  }
+  co_return result.findings.front();
 }
 
 Task<Finding> ReplicaQuery::confirm(Finding verified) {

@@ -53,6 +53,9 @@ class ReplicaQuery {
   // same bytes or came from the owner, since any peer can put others under that name. A later one
   // counts only if it is as its owner signed it. Distant peers are asked too, but read nothing.
   Task<QueryResult> ask(std::vector<SegmentKey> keys, bool verify = false);
+  // Like ask() with `verify`, for a node whose disk hangs. It reads nothing here, so a copy counts
+  // only if its holder has read it and found it as the owner signed it.
+  Task<Finding> verify_elsewhere(SegmentKey key);
   // Asks the holders again, without any reading. Those that no longer hold the segment, have
   // restarted or do not answer are taken out.
   Task<Finding> confirm(Finding verified);

@@ -10,10 +10,15 @@
 namespace tierswap {
 namespace {
 
-Task<bool> is_dispensable(Loop& loop, const SegmentStore& store, ReplicaQuery& query,
-                          SegmentKey key) {
+Task<bool> is_dispensable(Loop& loop, const SegmentStore& store, const DiskWatch& disk,
+                          ReplicaQuery& query, SegmentKey key) {
   for (Retry retry(loop, tuning::kCopyVerificationRetry);; co_await retry.wait()) {
-    const Finding finding = (co_await query.ask(std::vector{key}, true)).findings.front();
+    Finding finding;
+    if (disk.reads_hang()) {
+      finding = co_await query.verify_elsewhere(key);
+    } else {
+      finding = (co_await query.ask(std::vector{key}, true)).findings.front();
+    }
     const bool is_gone = !store.find(key) && !store.is_pending(key);
     if (is_gone || finding.dead || std::ranges::any_of(finding.holders, &Holder::whole))
       co_return true;
@@ -23,8 +28,8 @@ Task<bool> is_dispensable(Loop& loop, const SegmentStore& store, ReplicaQuery& q
 
 }  // namespace
 
-Task<pb::Reply> verify_other_copies(Loop& loop, const SegmentStore& store, ReplicaQuery& query,
-                                    pb::CopyCursor cursor) {
+Task<pb::Reply> verify_other_copies(Loop& loop, const SegmentStore& store, const DiskWatch& disk,
+                                    ReplicaQuery& query, pb::CopyCursor cursor) {
   std::optional<SegmentKey> key;
   if (cursor.has_after()) key = decode(cursor.after());
   std::vector<SegmentKey> keys;
@@ -32,7 +37,8 @@ Task<pb::Reply> verify_other_copies(Loop& loop, const SegmentStore& store, Repli
     keys.push_back(*key);
 
   std::vector<Task<bool>> checks;
-  for (const SegmentKey each : keys) checks.push_back(is_dispensable(loop, store, query, each));
+  for (const SegmentKey each : keys)
+    checks.push_back(is_dispensable(loop, store, disk, query, each));
   const std::vector<bool> dispensable = co_await gather(std::move(checks));
   for (size_t i = 0; i < keys.size(); ++i) {
     if (dispensable[i]) continue;

@@ -4,13 +4,14 @@
 #pragma once
 
 #include "pool/repair/replica_query.h"
+#include "pool/store/disk_watch.h"
 
 namespace tierswap {
 
 // Fails with `conflict` unless another node has just read a whole copy of each of the segments
 // that come next. One with the same holes does not do: this node may have made it while its own
 // disk failed to read.
-Task<pb::Reply> verify_other_copies(Loop& loop, const SegmentStore& store, ReplicaQuery& query,
-                                    pb::CopyCursor cursor);
+Task<pb::Reply> verify_other_copies(Loop& loop, const SegmentStore& store, const DiskWatch& disk,
+                                    ReplicaQuery& query, pb::CopyCursor cursor);
 
 }  // namespace tierswap

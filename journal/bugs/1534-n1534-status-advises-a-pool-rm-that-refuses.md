@@ -16,7 +16,7 @@ Since [N1503](1503-n1503-pool-rm-takes-copies-of-zeros-for-good.md), only a stop
 
 ## Test
 
-`FailedPoolDisk.MustBeStoppedToGiveUpWhatItsDrainWaitsFor` reads the advice and follows it. It fails without the fix.
+`FailedPoolDisk.LeavesADrainWithAdviceThatWorks` reads the advice and follows it. It fails without the fix.
 
 ## Cost
 

@@ -28,10 +28,10 @@ class FailedPoolDisk : public testing::Test {
     pool.world.run_for(30s);
   }
 
-  Result<Removal::Report> retire_node_0() {
+  Result<Removal::Report> retire(uint32_t node) {
     sim::Computer admin(pool.world, "admin");
     Removal removal(admin.process, admin.port, admin.etcd);
-    return pool.world.run(removal.remove_pool_node({.id = 0, .force = true}));
+    return pool.world.run(removal.remove_pool_node({.id = node, .force = true}));
   }
 
   TestPool pool{3};
@@ -57,14 +57,15 @@ TEST_F(FailedPoolDisk, IsNotRetiredOnTheStrengthOfCopiesOfWhatItCouldNotRead) {
   EXPECT_THAT(owner.holders(0), testing::SizeIs(2));
 }
 
-TEST_F(FailedPoolDisk, MustBeStoppedToGiveUpWhatItsDrainWaitsFor) {
+TEST_F(FailedPoolDisk, LeavesADrainWithAdviceThatWorks) {
   fail_the_only_holder();
-  pool.drain(0);
+  const uint32_t damaged = pool.status(1).damaged_segments() > 0 ? 1 : 2;
+  pool.drain(damaged);
   pool.world.run_for(20s);
   EXPECT_THAT(find_problems(view()), testing::Contains(testing::Field(
                                          &Problem::detail, testing::HasSubstr("stop this node"))));
-  pool.kill(0);
-  EXPECT_TRUE(retire_node_0());
+  pool.kill(damaged);
+  EXPECT_TRUE(retire(damaged));
 }
 
 struct HungPoolDisk : FailedPoolDisk {
@@ -75,13 +76,13 @@ struct HungPoolDisk : FailedPoolDisk {
 };
 
 TEST_F(HungPoolDisk, IsRetiredOnceOthersHaveReadTheirCopies) {
-  const auto removed = retire_node_0();
+  const auto removed = retire(0);
   EXPECT_TRUE(removed) << removed.error().message;
 }
 
 TEST_F(HungPoolDisk, IsNotRetiredIfOthersCannotReadTheirs) {
   for (const int n : {1, 2}) pool.nodes[n].computer.disk.reads_fail = true;
-  const auto removed = retire_node_0();
+  const auto removed = retire(0);
   ASSERT_FALSE(removed);
   EXPECT_THAT(removed.error().message, testing::HasSubstr("no other node can read a good copy"));
 }

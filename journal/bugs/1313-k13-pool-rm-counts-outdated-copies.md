@@ -22,6 +22,7 @@ Two parts of K13 remain, and the command states both. It cannot tell a paused no
 
 `OutdatedInventory.ACopyThatHasMissedARefillDoesNotHideItsPages` fails without the fix. `AHostCannotTellFromAListWithoutGenerations` covers the earlier protocol.
 In eight runs of the tester's script, the command named 7.2 to 12 MiB, and each time less was lost. Two more gave no verdict within 200 s on an overloaded machine, for a reason that was not found.
+`DamagedInventory.DoesNotHidePagesThatOnlyASilentNodeHolds` is an expected failure: 20 s after all other copies were overwritten, the figure is still zero.
 
 ## Cost
 

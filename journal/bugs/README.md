@@ -5,7 +5,7 @@ N marks those that were found later. See also [the check of the promises](../680
 [What was only read](../695-what-was-only-read.md) lists the holes that were seen in the code, but neither shown nor fixed. [Another page](../696-the-audit-and-the-reviews-scripts.md) has the last runs of the audit and of the review's scripts.
 Some suspicions were not borne out: [two about moves](762-two-suspicions-about-moves.md), [a failed sync of etcd's log](949-a-failed-sync-of-etcds-log.md), and [paged boots that lock up](776-paged-boots-with-six-processors.md).
 
-The states are those of release 0.1.0. [The known bugs](../../README.md#known-issues) are those that are open today.
+The first table's states are those of release 0.1.0. [The known bugs](../../README.md#known-issues) are those that are open today.
 
 | Bug | | State |
 |---|---|---|
@@ -301,3 +301,182 @@ The states are those of release 0.1.0. [The known bugs](../../README.md#known-is
 | [N995](995-n995-vm-show-misses-a-silent-namesake.md) | `vm show` describes an older namesake while the newer one's host and etcd are down | Open |
 | [N996](996-n996-host-rm-retires-a-starting-host.md) | `host rm --force` retires a starting host for which guests wait | Fixed |
 | [N997](997-n997-a-segment-vanishes-under-the-compactor.md) | A host crashes if a segment goes while the compactor looks at it | Open |
+
+## Found at or after 0.2.0
+
+Independent testers (models) found X, Y and Z: lost data and wrong answers, crashes and hangs, and other broken promises. K marks those that this journal already knew. "Open" includes those that are fixed in part.
+
+| Bug | | State |
+|---|---|---|
+| [X1](1001-x1-a-misread-is-written-over-other-pages.md) | One misread during a write destroys the pages beside it | Fixed |
+| [X2](1002-x2-a-misread-is-written-over-the-journal.md) | Two misreads during a write destroy both copies of the journal | Fixed |
+| [X3](1003-x3-a-start-writes-a-misread-back.md) | A start writes a misread back | Fixed |
+| [X4](1004-x4-the-runbooks-copy-leaves-a-blank-disk.md) | The runbook's copy leaves a blank disk when it is pasted twice, or lacks ddrescue | Fixed |
+| [X5](1005-x5-the-runbooks-copy-pads-an-unfinished-copy.md) | The runbook's lines pad an unfinished copy, and the host serves from it | Fixed |
+| [X6](1006-x6-a-dead-daemons-write-lands-on-its-successor.md) | A dead daemon's writes land on its successor's journal | Fixed |
+| [X7](1007-x7-a-reload-onto-a-copy-gives-up-pages.md) | A reload onto a copy of the NVM kills the daemon, and gives up the local pages | Fixed |
+| [X8](1008-x8-a-reload-onto-a-damaged-journal.md) | A reload onto a damaged journal kills the good daemon | Fixed |
+| [X9](1009-x9-a-reload-leaves-a-bad-journal-block.md) | A reload leaves a bad journal block as it is | Fixed |
+| [X10](1010-x10-plugged-ivshmem-gets-private-memory.md) | A hot-plugged ivshmem device gets private memory | Fixed |
+| [X11](1011-x11-dimm-on-a-peers-memfd.md) | A DIMM or NVDIMM on a peer's memfd gets private memory | Fixed |
+| [X12](1012-x12-khugepaged-zeroes-swapped-pages.md) | On Linux 6.1, khugepaged puts zeros in place of swapped-out pages | Fixed |
+| [X13](1013-x13-closed-stderr-becomes-guest-ram.md) | With its standard streams closed, QEMU writes its messages into the guest's RAM | Fixed |
+| [X14](1014-x14-a-delayed-delete-ignores-its-ticket.md) | A delayed DELETE ignores its ticket | Fixed |
+| [X15](1015-x15-a-restart-skips-the-catch-up.md) | A restart during a catch-up deletes pool pages | Fixed |
+| [X16](1016-x16-a-restart-undoes-a-read.md) | A restart during a catch-up changes a page that was read | Fixed |
+| [X17](1017-x17-dead-records-block-second-copies.md) | A stopped host's dead records block second copies | Open |
+| [X18](1018-x18-a-returning-drive-exceeds-a-quota.md) | A returning drive takes a VM over its quota | Fixed |
+| [X19](1019-x19-an-unreadable-record-log-counts-as-empty.md) | A witness that cannot read its record log says that it has lost nothing | Fixed |
+| [X20](1020-x20-a-misread-record-passes-for-a-torn-one.md) | A witness that misreads its last record once takes it for a torn one | Fixed |
+| [X21](1021-x21-a-start-ignores-a-restore.md) | A start ignores a restore that is announced during its wait | Fixed |
+| [X22](1022-x22-a-restore-during-the-wait-for-the-pool.md) | A start ignores a restore that is announced while it waits for the pool | Fixed |
+| [X23](1023-x23-a-replaced-host-answers-its-client.md) | A replaced host gives its connected client old pages | Fixed |
+| [X24](1024-x24-a-recovery-believes-a-damaged-vm-record.md) | A recovery believes a VM's damaged record in etcd | Fixed |
+| [X25](1025-x25-a-damaged-etcd-database-spreads.md) | One member's damaged database is believed and copied | Fixed |
+| [X26](1026-x26-a-bad-bit-hides-a-restore.md) | A bad bit in a sole member's database hides a restore | Fixed |
+| [X27](1027-x27-lost-writes-pass-for-a-cold-start.md) | Two old etcd disks pass for a cold start | Fixed |
+| [X28](1028-x28-a-damaged-log-passes-for-whole.md) | A damaged etcd log is cut, and passes for whole | Fixed |
+| [X29](1029-x29-the-first-start-file-lets-an-empty-member-vote.md) | The file `first_start` lets an empty member vote | Fixed |
+| [Y1](1101-y1-migrated-guest-aborts-the-daemon.md) | A migrated guest with a balloon aborts its host's daemon | Fixed |
+| [Y2](1102-y2-disk-reads-abort-the-daemon.md) | A migrated guest that reads an NBD disk aborts its host's daemon | Fixed |
+| [Y3](1103-y3-plugged-display-ends-the-guest.md) | Plugging in a display ends a paged guest | Fixed |
+| [Y4](1104-y4-forced-removal-leaves-qemu-hanging.md) | A forced removal of a swap disk leaves its QEMU hanging | Fixed |
+| [Y5](1105-y5-migration-fills-a-swap-disks-quota.md) | A migration fills a busy swap disk's quota | Open |
+| [Y6](1106-y6-exited-guests-use-up-the-budget.md) | Beside a stopped guest, each guest that exits takes its memory with it | Open |
+| [Y7](1107-y7-a-newcomer-gets-no-memory.md) | Beside a stopped guest, a full host admits a guest and gives it nothing | Open |
+| [Y8](1108-y8-after-restart-stopped-borrower-starves-its-lender.md) | After a restart, a stopped borrower starves its lender | Open |
+| [Y9](1109-y9-swap-rate-makes-start-wait-for-etcd-without-end.md) | A swap rate makes a start wait for etcd without end | Open |
+| [Y10](1110-y10-domain-sets-anothers-swap-rate.md) | A domain sets the swap rate of another user's VM | Fixed |
+| [Y11](1111-y11-another-user-gets-hot-pages.md) | Another user is given a guest's hot pages | Fixed |
+| [Y12](1112-y12-a-restart-closes-the-socket-folder.md) | A restart or reload under the unit ends the guests that arrive during it | Fixed |
+| [Y13](1113-y13-a-refused-reload-locks-hypervisors-out.md) | A refused reload locks every hypervisor out | Fixed |
+| [Y14](1114-y14-a-host-without-its-address-serves-nobody.md) | A host that has lost its address or its name server cannot restart | Fixed |
+| [Y15](1115-y15-a-reload-onto-a-taken-port-leaves-no-daemon.md) | A reload onto a port that is taken leaves no daemon | Fixed |
+| [Y16](1116-y16-a-reload-gives-up-on-a-slow-exit.md) | A reload gives up while the kernel is still freeing the old daemon's memory | Fixed |
+| [Y17](1117-y17-a-reload-during-a-slow-write-leaves-no-daemon.md) | A reload during a slow write leaves no daemon | Fixed |
+| [Y18](1118-y18-a-reload-misses-a-wrong-secret-after-a-checkpoint.md) | Just after a checkpoint, a reload with a wrong secret kills the running daemon | Fixed |
+| [Y19](1119-y19-a-misread-stays-in-the-page-cache.md) | A misread stays in the page cache | Fixed |
+| [Y20](1120-y20-a-pool-nodes-misread-stays-in-its-cache.md) | A pool node's misread stays in its cache | Fixed |
+| [Y21](1121-y21-a-misread-fails-every-later-start.md) | Misreads at one start fail every later start | Fixed |
+| [Y22](1122-y22-slow-pool-reads-snowball.md) | A burst of reads from slow pool disks is never answered | Fixed |
+| [Y23](1123-y23-a-ring-without-memory-aborts-the-daemon.md) | A daemon aborts when io_uring is short of memory | Fixed |
+| [Y24](1124-y24-a-damaged-member-never-catches-up.md) | A member with a damaged disk never catches up | Fixed |
+| [Y25](1125-y25-a-kill-during-a-rejoin-stops-etcd.md) | A member that is killed as it rejoins stops etcd | Fixed |
+| [Y26](1126-y26-alone-cuts-a-damaged-log.md) | `--alone` cuts a damaged log, and etcd takes no writes | Fixed |
+| [Y27](1127-y27-the-last-emptied-member-is-stranded.md) | The runbook's steps for empty disks strand the last member | Fixed |
+| [Y28](1128-y28-a-member-takes-anothers-backup.md) | A member takes another's backup | Fixed |
+| [Y29](1129-y29-a-read-only-config-makes-each-reboot-a-restore.md) | With a read-only config folder, each reboot of a member is a restore | Fixed |
+| [Y30](1130-y30-a-member-with-closed-streams-announces-a-restore.md) | An etcd member that starts with its standard streams closed answers nobody, and then announces a restore | Fixed |
+| [Y31](1131-y31-the-api-answers-after-its-30-seconds.md) | A change that nobody can record gets no answer | Fixed |
+| [Z1](1201-z1-two-domains-cannot-restart-together-under-low-cap.md) | Two domains cannot restart together under a low cap | Fixed |
+| [Z2](1202-z2-a-domain-with-a-dimm-cannot-be-restored.md) | A domain with its own VM and a plugged DIMM cannot be restored | Open |
+| [Z3](1203-z3-revert-counts-plugged-dimm-twice.md) | A revert counts a plugged DIMM twice | Open |
+| [Z4](1204-z4-shared-dimm-is-accepted.md) | A DIMM in a shared file is accepted, and bars a restore | Fixed |
+| [Z5](1205-z5-revert-ends-unpaged-domain-on-draining-host.md) | A revert ends an unpaged domain on a draining host | Open |
+| [Z6](1206-z6-a-host-cut-from-one-node-is-refused.md) | A host that is cut from one pool node is refused for good | Open |
+| [Z7](1207-z7-one-slow-pool-disk-stalls-every-host.md) | One slow pool disk stalls every host | Open |
+| [Z8](1208-z8-a-dead-pool-node-refuses-overwrites.md) | Overwrites are refused beside room just after a pool node has died | Open |
+| [Z9](1209-z9-wrong-bytes-are-an-error-at-once.md) | A local page that is misread is an error at once | Fixed |
+| [Z10](1210-z10-a-misread-pool-page-is-an-error-at-once.md) | A pool page that is misread is an error at once | Fixed |
+| [Z11](1211-z11-local-pages-are-refused-without-the-pool.md) | Overwrites of local pages are refused after the pool died during a demotion | Open |
+| [Z12](1212-z12-a-stalled-drive-refuses-overwrites-of-pool-pages.md) | A stalled drive has overwrites of pool pages refused | Open |
+| [Z13](1213-z13-a-stalled-drive-refuses-writes-without-a-pool.md) | A stalled drive has writes refused on a host without its pool | Open |
+| [Z14](1214-z14-a-stalled-drive-refuses-writes-beside-a-trim.md) | A stalled drive has writes refused beside another VM's trim | Open |
+| [Z15](1215-z15-a-reboot-of-etcd-and-a-witness-stops-writes.md) | A reboot of etcd and one witness stops writes while another is down | Open |
+| [Z16](1216-z16-lost-pool-pages-stay-charged.md) | Lost pool pages stay charged to their VM's quota | Open |
+| [Z17](1217-z17-a-rebooted-host-keeps-dead-segments.md) | A rebooted host keeps the pool space of its dead guests | Open |
+| [Z18](1218-z18-third-copies-stay-beside-a-slow-disk.md) | Third copies stay beside a slow disk | Fixed |
+| [Z19](1219-z19-refused-dimm-keeps-its-quota-for-minute.md) | A refused DIMM keeps its quota for a minute | Open |
+| [Z20](1220-z20-a-long-removal-fails-the-next-add.md) | Removing a large VM makes the next `vm add` fail | Open |
+| [Z21](1221-z21-minimum-that-does-not-fit-is-dropped.md) | A minimum that does not fit is dropped | Open |
+| [Z22](1222-z22-start-without-etcd-ignores-domains-limits.md) | A start without etcd ignores a domain's limits | Open |
+| [Z23](1223-z23-migration-under-new-name-drops-domains-limits.md) | A migration under a new name drops a domain's limits | Open |
+| [Z24](1224-z24-later-vm-gets-removed-namesakes-limits.md) | A later VM gets a removed namesake's limits | Open |
+| [Z25](1225-z25-domain-cannot-lift-its-swap-rate.md) | A domain cannot lift its swap rate | Fixed |
+| [Z26](1226-z26-vm-that-only-reads-spends-its-neighbours-write-budget.md) | A VM that only reads spends its neighbours' write budget | Open |
+| [Z27](1227-z27-dimm-with-an-early-back-end.md) | A DIMM whose back end was made early is not paged | Fixed |
+| [Z28](1228-z28-plugged-dimm-gets-too-little-memory.md) | A plugged DIMM gets too little memory | Open |
+| [Z29](1229-z29-dimms-limits-are-lost-at-restore.md) | A DIMM's limits are lost at a restore | Open |
+| [Z30](1230-z30-unpaging-never-brings-back-last-pool-page.md) | Unpaging never brings back the last pool page | Fixed |
+| [Z31](1231-z31-unpaging-fails-beside-full-nvm.md) | Unpaging fails beside a full NVM | Fixed |
+| [Z32](1232-z32-failed-unpaging-keeps-whole-ram-reserved.md) | A failed unpaging keeps the whole RAM reserved | Open |
+| [Z33](1233-z33-an-unpaged-domain-keeps-its-whole-ram.md) | A domain that was unpaged is restored with its whole RAM reserved | Fixed |
+| [Z34](1234-z34-unpaging-stopped-guest-succeeds-and-reports-failure.md) | Unpaging a stopped guest succeeds, and reports a failure | Open |
+| [Z35](1235-z35-debians-hosts-file-puts-nodes-on-loopback.md) | Debian's hosts file puts nodes on loopback | Open |
+| [Z36](1236-z36-members-with-ipv6-names-listen-on-ipv4.md) | Members whose names have only IPv6 addresses listen on IPv4 | Fixed |
+| [Z37](1237-z37-status-gives-a-host-anothers-order.md) | `status` lists a host under another host's order | Fixed |
+| [Z38](1238-z38-a-backup-is-renewed-in-its-place.md) | A copy of a certificate is renewed or replaced in its place | Fixed |
+| [Z39](1239-z39-a-replaced-machine-takes-the-address-back.md) | A replaced machine takes its host's address back | Fixed |
+| [Z40](1240-z40-the-advice-for-a-damaged-device-does-nothing.md) | The advice for a damaged `nvm_device` does nothing | Fixed |
+| [Z41](1241-z41-a-cut-link-shows-single-copies.md) | One cut link in the pool shows single copies for as long as it lasts | Open |
+| [Z42](1242-z42-a-bare-size-in-a-config.md) | `dram = 16` in a config means 16 bytes | Fixed |
+| [K1](1301-k1-pinned-stores.md) | An eviction loses what another process writes into a guest's RAM | Open |
+| [K2](1302-k2-a-restarted-node-forgets-the-roots.md) | A pool node that restarts forgets what it has seen in etcd | Open |
+| [K3](1303-k3-the-safe-order-deletes-paged-guests-pages.md) | The safe order after a restore deletes pages that their guests could check | Open |
+| [K4](1304-k4-a-drained-witness-is-not-asked.md) | An old disk passes for current, although a drained witness knows better | Open |
+| [K5](1305-k5-a-deleted-marker-and-damage-cost-a-guest-its-pages.md) | A deleted marker and one bad bit cost a running guest all of its pages | Fixed |
+| [K6](1306-k6-a-replaced-clone-takes-the-host-back.md) | A replaced clone takes its host back | Open |
+| [K7](1307-k7-fuse-answers-the-read-back-from-a-cache.md) | A FUSE file system can answer the read-back from a cache | Fixed |
+| [K8](1308-k8-an-old-etcd-renews-a-replaced-hosts-lease.md) | An old etcd renews the lease of a replaced host without a pool | Open |
+| [K9](1309-k9-a-daemon-that-is-put-back-is-not-found-out.md) | A daemon that is put back with its machine is never found out | Fixed |
+| [K10](1310-k10-migration-succeeds-although-its-target-has-lost-pages.md) | A migration succeeds although its target has lost pages | Open |
+| [K11](1311-k11-an-old-disk-gives-up-current-pages.md) | A host on an old disk gives up local pages that are still current | Open |
+| [K12](1312-k12-a-power-loss-and-a-bad-sector-undo-a-swap-out.md) | A power loss and a bad sector undo an acknowledged swap-out | Fixed |
+| [K13](1313-k13-pool-rm-counts-outdated-copies.md) | `pool rm` counts copies that have missed a refill | Open |
+| [K14](1314-k14-guests-of-the-first-release.md) | A guest that 0.1.0 started lacks two later safeguards | Open |
+| [K15](1315-k15-a-marker-of-the-first-release-confirms-an-old-disk.md) | A marker of 0.1.0 confirms an old disk of the same length | Fixed |
+| [K16](1316-k16-one-dead-node-after-a-power-cut.md) | After a general power cut, one dead pool node keeps every host from serving | Open |
+| [K17](1317-k17-an-old-disk-after-a-cold-start-needs-an-order.md) | After a cold start of etcd, a host with an old disk waits for an order | Open |
+| [K18](1318-k18-drained-witnesses-need-an-order.md) | A host waits for an order after most of its witnesses have drained | Open |
+| [K19](1319-k19-one-dead-witness-beside-an-external-etcd.md) | With an external etcd, one dead pool node blocks a rebooted host | Open |
+| [K20](1320-k20-a-rebooted-quorum-waits-for-the-absent-member.md) | A rebooted quorum of etcd waits for the absent member | Open |
+| [K21](1321-k21-a-cold-start-stops-swap-disks-in-a-small-pool.md) | A cold start of etcd stops swap disks in a small pool with a node down | Open |
+| [K22](1322-k22-the-simulated-operator-gives-up-a-removal.md) | A moved host waits for a pool node that the simulated operator never retires | Not a bug of the product |
+| [K24](1324-k24-a-drain-waits-in-a-full-pool.md) | A drain waits for room although a like node has joined | Open |
+| [K26](1326-k26-an-overwrite-in-flight-gets-no-answer.md) | An overwrite that is in flight when etcd fails gets no answer | Open |
+| [K27](1327-k27-hardware-memory-error-in-guests-notes-ends-daemon.md) | A hardware memory error in a guest's notes ends the daemon | Open |
+| [K32](1332-k32-recovered-disk-believes-holder-of-another-disk.md) | A recovered disk believes a holder of another disk | Open |
+| [K33](1333-k33-daemon-in-another-pid-namespace-takes-holder-for-dead.md) | A daemon in another PID namespace takes a holder for dead | Open |
+| [K35](1335-k35-silent-callers-keep-metrics-port-busy.md) | Silent callers keep a metrics port busy | Open |
+| [K36](1336-k36-a-member-named-for-loopback-listens-everywhere.md) | A member named `localhost.` listens on every address | Fixed |
+| [K37](1337-k37-a-forged-slot-drops-anothers-cached-page.md) | A forged slot takes another VM's page out of DRAM | Open |
+| [K38](1338-k38-unread-answers-outlast-a-revocation.md) | A thief's unread answers keep the rightful node from etcd | Open |
+| [K40](1340-k40-a-backed-host-is-refused.md) | A host is refused in its reserved room, beside one that overbooks | Open |
+| [K45](1345-k45-a-majority-of-the-pool-is-not-enough.md) | Writes are refused without etcd, although three pool nodes of five are up | Open |
+| [K50](1350-k50-a-forgotten-name-is-given-out-again.md) | After a restore of etcd, another host can take a living VM's name | Open |
+| [K52](1352-k52-no-lease-shows-only-while-a-client-waits.md) | `status` shows a missing lease only while a client waits | Open |
+| [K90](1390-k90-a-half-removed-vm-keeps-dead-segments.md) | Dead segments stay after the last VM is removed | Open |
+| [K104](1404-k104-a-late-member-is-killed-at-its-first-log.md) | A late member that is killed as it makes its first log never starts | Fixed |
+| [K108](1408-k108-a-suspended-node-trusts-an-old-answer.md) | A suspended pool node trusts an old answer | Fixed |
+| [N1501](1501-n1501-a-paused-draining-node-deletes-the-last-copy.md) | A paused, draining pool node deletes the last copy | Fixed |
+| [N1502](1502-n1502-late-replies-overflow-a-stack.md) | Late replies of a pool node overflow a host's stack | Fixed |
+| [N1503](1503-n1503-pool-rm-takes-copies-of-zeros-for-good.md) | `pool rm` takes copies of zeros for good ones | Fixed |
+| [N1504](1504-n1504-a-hung-disk-shows-single-copies-for-ever.md) | A node whose disk hangs shows SINGLE_COPIES for ever | Fixed |
+| [N1505](1505-n1505-a-drain-counts-a-failed-disk-as-room.md) | `pool drain` counts a failed disk as room | Fixed |
+| [N1506](1506-n1506-a-connection-crawls-after-a-cut.md) | A connection crawls after a long cut | Open |
+| [N1507](1507-n1507-a-forced-removal-kills-a-guest-without-the-disk.md) | A forced removal kills a guest that has detached its swap disk | Fixed |
+| [N1510](1510-n1510-a-reloads-repair-has-unchecked-frames.md) | A reload's repair writes frames that it has not checked | Fixed |
+| [N1511](1511-n1511-a-misread-record-of-a-move-is-given-up.md) | A misread record of a move is given up for a bad one | Fixed |
+| [N1530](1530-n1530-a-fenced-witness-acknowledges-old-heads.md) | A witness that has fenced an epoch still acknowledges its heads | Fixed |
+| [N1531](1531-n1531-a-strict-umask-closes-the-way-to-the-sockets.md) | A start by hand under umask 077 closes the way to the sockets | Fixed |
+| [N1532](1532-n1532-a-damaged-record-passes-for-a-torn-one.md) | After a reboot, a witness takes a damaged last record for a torn one | Open |
+| [N1550](1550-n1550-the-root-drops-a-copy-that-was-taken-back.md) | The root lists a drop that a catch-up has undone | Fixed |
+| [N1551](1551-n1551-a-start-outruns-the-node-that-knows.md) | A start does not wait for the one node that has seen a lost root | Fixed |
+| [N1552](1552-n1552-a-clone-takes-the-host-during-a-reboot.md) | A refused clone takes the host while the rightful machine reboots | Fixed |
+| [N1553](1553-n1553-a-restart-charges-an-answered-trim-again.md) | A restart charges an answered trim again | Fixed |
+| [N1554](1554-n1554-trust-disk-skips-the-catch-up.md) | trust-disk skips the catch-up of a disk that is known to be behind | Fixed |
+| [N1555](1555-n1555-an-interrupted-recovery-forgets-a-fork.md) | An interrupted recovery forgets that its disk had forked | Fixed |
+| [N1556](1556-n1556-a-damaged-vm-record-outlasts-a-recovery.md) | A VM's damaged record in etcd outlasts the recovery that puts the VM right | Open |
+| [N1570](1570-n1570-a-former-disk-joins-a-new-history.md) | A confirmed disk of the former history joins a new one | Fixed |
+| [N1571](1571-n1571-trust-disk-passes-for-a-cold-start.md) | A member's `--trust-disk` passes for a cold start | Fixed |
+| [N1590](1590-n1590-short-form-of-mem-lock.md) | `-overcommit mem-lock` is not refused | Fixed |
+| [N1591](1591-n1591-next-guest-waits-for-the-pool.md) | A restarted guest cannot swap out while the pool is away | Open |
+| [N1592](1592-n1592-a-guests-end-on-a-hung-drive-freezes-the-daemon.md) | A guest's end on a hung drive freezes the daemon | Fixed |
+| [N1593](1593-n1593-a-removal-on-a-hung-drive-freezes-the-daemon.md) | A removal on a hung drive freezes the daemon | Fixed |
+| [N1594](1594-n1594-reads-of-a-hung-drive-take-all-workers.md) | One swap disk's reads of a hung drive take all workers | Fixed |
+| [N1595](1595-n1595-a-real-time-thread-stalls-every-eviction.md) | A busy real-time thread stalls every eviction | Open |
+| [N1596](1596-n1596-a-late-fault-on-a-moving-page-ends-the-guest.md) | A late fault on a page that is being moved ends the guest | Fixed |
+| [N1597](1597-n1597-a-paged-domain-sets-a-swap-disks-rate.md) | A paged domain sets the swap rate of another user's swap disk | Fixed |
+| [N1598](1598-n1598-a-memory-guest-waits-for-stuck-workers.md) | A memory guest waits for workers that a hung drive holds | Open |
+| [N1650](1650-n1650-old-denials-make-a-moved-page-lost.md) | Old denials make a page that has moved count as lost | Fixed |
+| [N1651](1651-n1651-pool-rm-counts-dead-members.md) | `pool rm` counts dead members among the two that must remain | Fixed |

@@ -3,8 +3,11 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+
+#include "base/size.h"
 
 namespace tierswap {
 namespace {
@@ -15,6 +18,12 @@ constexpr int kWriteSeals = F_SEAL_WRITE | F_SEAL_FUTURE_WRITE;
 }  // namespace
 
 Result<Fd> create_memfd(const char* name, uint64_t bytes) {
+  // Beyond the limit, ftruncate() would end the process with SIGXFSZ.
+  if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes > limit.rlim_cur) {
+    return fail(Code::invalid, "paged RAM needs a file of " + format_size(bytes) +
+                                   " in memory, but the file size limit (`ulimit -f`) is " +
+                                   format_size(limit.rlim_cur));
+  }
   Fd fd(::memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!fd || ::ftruncate(fd.get(), static_cast<off_t>(bytes)) != 0 ||
       ::fcntl(fd.get(), F_ADD_SEALS, kSeals) != 0) {

@@ -5,6 +5,7 @@
 
 #include "base/rare_path.h"
 #include "journal/journal.h"
+#include "journal/superblock.h"
 #include "journal/tuning.h"
 
 namespace tierswap {
@@ -12,8 +13,15 @@ namespace tierswap {
 Task<> Journal::scrub_loop() {
   for (;;) {
     co_await machine_.loop.sleep(tuning::kLogScrubInterval);
-    // A disk that is away, or has been replaced, gains nothing from a checkpoint.
-    if (!co_await has_damaged_log() || !co_await check_disk()) continue;
+    if (!co_await has_damaged_log()) continue;
+    // A disk that is away, or has been replaced, gains nothing from a checkpoint. The start marks
+    // are not asked, since they can go bad too: one with our latest superblock takes our commits.
+    const Result<> there = co_await check_still_there(machine_.nvm, {}, counter_.commits);
+    if (!there) {
+      spdlog::warn("the journal has a bad block, and is not written anew: {}",
+                   there.error().message);
+      continue;
+    }
     rare_path<"journal: a damaged log is replaced by a checkpoint">();
     spdlog::warn("the journal has a bad block on this disk; writing it anew");
     wants_checkpoint_ = true;

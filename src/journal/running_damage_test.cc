@@ -130,6 +130,21 @@ TEST(LogScrub, ReplacesALogThatHasLostBothCopiesOfABlock) {
   });
 }
 
+TEST(LogScrub, ReplacesALogAlthoughTheStartMarksAreBadToo) {
+  for_each_block_and_damage([](RunningNode& node, size_t block, Damage damage) {
+    sim::Disk& disk = node.computer.disk;
+    const sim::Image image = disk.durable();
+    for (uint64_t at = 0; at < disk.size(); at += kBlockSize) {
+      if (image.read(at, kSectorSize).starts_with("tierswap has started"))
+        disk.spoil(at, kBlockSize, damage);
+    }
+    ASSERT_FALSE(node.world.run(node.journal->check_disk()));
+    for (const size_t copy : {0, 1}) node.spoil(block, copy, damage);
+    node.world.run_for(tuning::kLogScrubInterval + 1s);
+    EXPECT_TRUE(node.restarts_whole());
+  });
+}
+
 TEST(LogScrub, ActsOnOneBadCopy) {
   for (const size_t copy : {0, 1}) {
     for_each_block_and_damage([copy](RunningNode& node, size_t block, Damage damage) {

@@ -105,6 +105,7 @@ Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need) {
     if (counted && pool_reads_-- >= tuning::kMaxPoolReadsPerVm) pool_read_ended_.notify();
   });
   auto fetched = co_await reader_.fetch(state_, page);
+  if (!fetched && need != Need::prefetch) reader_.forget_failures({state_.id(), page});
   // A memory guest waits for a record that may yet read right. A disk's client gets an error.
   if (!fetched && !spec().is_memory()) fetched.error().code = Code::lost;
   if (failed_with(fetched, Code::lost) && need != Need::prefetch) ++stats_.lost_reads;

@@ -34,16 +34,43 @@ void open_all(const VmState& vm, std::span<PageCopy> copies, std::span<const Nvm
 
 }  // namespace
 
+Duration PageReader::time_tried(PageRef page, PageEntry entry) const {
+  const auto found = failures_.find(page);
+  const bool counts = found != failures_.end() && found->second.entry == entry &&
+                      loop_.now() - found->second.last < tuning::kRecordFailuresLifetime;
+  return counts ? found->second.tried : Duration{};
+}
+
+void PageReader::note_failures(PageRef page, Failures failures) {
+  failures_.insert_or_assign(page, failures);
+  if (failures.last < next_sweep_) return;
+  next_sweep_ = failures.last + tuning::kRecordFailuresLifetime;
+  std::erase_if(failures_, [&](const auto& it) {
+    return failures.last - it.second.last >= tuning::kRecordFailuresLifetime;
+  });
+}
+
+// A caller may cancel its read and ask again, so the time of the failed attempts is kept outside
+// the task. Even so, each read asks the device itself at least once.
 Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEntry entry) {
-  const Time earliest_error = loop_.now() + tuning::kMinUnreadableRecordTime;
+  const PageRef ref{vm.id(), page};
+  Duration tried = time_tried(ref, entry);
+  Time counted_until = loop_.now();
   for (Retry retry(loop_, tuning::kUnreadableRecordRetry);; co_await retry.wait()) {
     const auto record = co_await (retry.attempts() == 1 ? local_.read(entry.location)
                                                         : local_.read_again(entry.location));
     auto contents = record ? open_own(vm, page, entry.version, *record) : std::nullopt;
-    if (contents) co_return std::move(*contents);
+    if (contents) {
+      forget_failures(ref);
+      co_return std::move(*contents);
+    }
     if (vm.table.get(page) != entry) co_return fail(Code::not_found);  // The extent was reused.
     if (retry.attempts() == 1) ++corrupt_reads_;
-    if (retry.is_exhausted() && loop_.now() >= earliest_error) break;
+    const Time now = loop_.now();
+    tried += std::min<Duration>(now - std::exchange(counted_until, now),
+                                tuning::kMaxTimePerRecordAttempt);
+    note_failures(ref, {entry, tried, now});
+    if (retry.attempts() > 1 && tried >= tuning::kMinUnreadableRecordTime) break;
   }
   rare_path<"host: a local record is corrupt">();
   co_return fail(Code::corrupt, "the page's record on local NVM is corrupt or unreadable");

@@ -2,6 +2,8 @@
 // The shard owns one, and only the shard's loop may use it, except where noted.
 #pragma once
 
+#include <map>
+
 #include "host/pool_client/pool_reader.h"
 #include "host/store/dram_tier.h"
 #include "host/store/last_commit.h"
@@ -32,6 +34,8 @@ class PageReader {
   // fails with `lost` if no record is left, and with `corrupt` if there is one that does not read
   // right for now.
   Task<Result<FetchedPage>> fetch(VmState& vm, PageNo page);
+  // A fetch goes on with the retries of the last one. After this call, they begin anew.
+  void forget_failures(PageRef page) { failures_.erase(page); }
 
   // These three implement DirectReader, for any thread.
   PageCopy locate(const VmState& vm, PageNo page) const;
@@ -58,7 +62,15 @@ class PageReader {
 
  private:
   enum class Purpose : uint8_t { fetch, check };
+  // The attempts in a row at which a local record has not read right.
+  struct Failures {
+    PageEntry entry;
+    Duration tried;
+    Time last;
+  };
 
+  Duration time_tried(PageRef page, PageEntry entry) const;
+  void note_failures(PageRef page, Failures failures);
   Task<Result<PackedPage>> read_local(VmState& vm, PageNo page, PageEntry entry);
   Task<Result<PackedPage>> read_pool(VmState& vm, PageNo page, PageEntry entry, Purpose purpose);
 
@@ -69,6 +81,8 @@ class PageReader {
   DoubtResolver& doubts_;
   PoolReader& pool_;
   uint64_t& corrupt_reads_;
+  std::map<PageRef, Failures> failures_;
+  Time next_sweep_ = Time::min();
 };
 
 }  // namespace tierswap

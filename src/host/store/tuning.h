@@ -78,6 +78,11 @@ constexpr Duration kPoolCopyCheckTimeout = 250ms;
 constexpr RetryPolicy kUnreadableRecordRetry{.delay = 1ms, .max_delay = 35ms, .max_attempts = 66};
 // The delays are random, so the attempts alone may end too soon for this promise.
 constexpr Duration kMinUnreadableRecordTime = 2s;
+// A swap-in adds up the time of its attempts, since a bad block may be slow too. One attempt counts
+// for at most this much, for the sake of pauses.
+constexpr Duration kMaxTimePerRecordAttempt = 250ms;
+// For this long, the attempts of a swap-in that was cancelled count for the next one.
+constexpr Duration kRecordFailuresLifetime = 10s;
 
 // Each record of a page that has just been moved is tried this often, before the other is.
 constexpr int kCorruptRecordAttempts = 3;

@@ -162,6 +162,15 @@ TEST_F(LoggedRecord, IsMissedAfterARebootIfItsWholeHeaderIsDamaged) {
   });
 }
 
+TEST_F(LoggedRecord, IsMissedAfterARebootIfItReadsAsZerosEveryTime) {
+  sim::expect_known_bug("N1512", "now.disk", [this] {
+    const uint64_t last = send_to_the_log_alone();
+    node.lose_power();
+    node.disk.spoil(last, kBlockSize, sim::Damage::zeros);
+    expect_other_ids_after_a_start();
+  });
+}
+
 TEST_F(LoggedRecord, IsNotSuspectedInWhatEarlierBootsHaveLeft) {
   for (const int batches : {5, 2, 0, 1, 0, 3}) {
     for (int sent = 0; sent < batches; ++sent) send(difference(1));

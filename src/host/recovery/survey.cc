@@ -47,9 +47,7 @@ void Survey::add_to(Evidence& evidence) const {
     }
     evidence.members.erase(id);
     evidence.left.insert(id);
-    if (!answer) continue;
-    evidence.drained_heads.push_back(answer->head);
-    std::ranges::copy(answer->root_heads, std::back_inserter(evidence.drained_heads));
+    if (answer) evidence.drained.push_back(*answer);
   }
 }
 

@@ -80,21 +80,24 @@ Findings sum_up(const Evidence& evidence) {
   const pb::LedgerRoot& root =
       evidence.etcd ? evidence.etcd->root : pb::LedgerRoot::default_instance();
   add_head(found, evidence.disk, root.head());
-  for (const pb::LedgerHead& head : evidence.drained_heads) add_head(found, evidence.disk, head);
   Serial last_set = evidence.disk.witness_set;
-  for (const auto& [node, answer] : evidence.members) {
-    if (!answer) {
-      found.silent_members.push_back(node);
-      continue;
-    }
-    add_head(found, evidence.disk, answer->head);
-    last_set = std::max(last_set, decode(answer->head.witness_set()));
-    for (const pb::LedgerHead& head : answer->root_heads) {
+  const auto add_heads = [&](const Evidence::Answer& answer) {
+    add_head(found, evidence.disk, answer.head);
+    last_set = std::max(last_set, decode(answer.head.witness_set()));
+    for (const pb::LedgerHead& head : answer.root_heads) {
       add_head(found, evidence.disk, head);
       last_set = std::max(last_set, decode(head.witness_set()));
       if (decode(head.number()) > decode(root.head().number()))
         found.forgotten_catalog = std::max(found.forgotten_catalog, decode(head.catalog()));
     }
+  };
+  std::ranges::for_each(evidence.drained, add_heads);
+  for (const auto& [node, answer] : evidence.members) {
+    if (!answer) {
+      found.silent_members.push_back(node);
+      continue;
+    }
+    add_heads(*answer);
     found.catalog = std::max(found.catalog, answer->catalog);
     found.fence = std::max(found.fence, answer->fence);
     found.has_manifest |= answer->has_manifest;

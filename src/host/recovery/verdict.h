@@ -53,9 +53,9 @@ struct Evidence {
   // Each node that anybody names as a member, unless it is known to have left.
   std::map<PoolNodeId, std::optional<Answer>> members;
   std::set<PoolNodeId> left;
-  std::vector<pb::LedgerHead> drained_heads;  // Of those among them that still answer.
-  bool is_late = false;                       // Whoever is in reach has had time to answer.
-  std::set<Obstacle> overruled;               // By an operator.
+  std::vector<Answer> drained;   // Of those among them that still answer.
+  bool is_late = false;          // Whoever is in reach has had time to answer.
+  std::set<Obstacle> overruled;  // By an operator.
 };
 
 struct Verdict {

@@ -296,6 +296,13 @@ TEST(Verdict, WhatANodeHasSeenInEtcdCountsThoughEtcdHasForgottenIt) {
   check({{"a write", saw(1), recover}, {"a drop", saw(2), recover, {}, Doubt::restore}});
 }
 
+TEST(Verdict, SoDoesADropThatADrainedNodeHasSeen) {
+  Scene scene;
+  Evidence::Answer& drained = scene.gone({4}).drained.emplace_back();
+  drained.root_heads.emplace_back(Scene::head({2, 101})).mutable_catalog()->set_count(2);
+  check({{"a drop", scene, recover, {}, Doubt::restore}});
+}
+
 TEST(Verdict, AStartWaitsForTheLeaseOfAMachineThatEverybodyMayHaveForgotten) {
   EXPECT_FALSE(judge(Scene().disk_at({}).restored()).outlasts_lease);
   EXPECT_TRUE(judge(Scene().disk_at({}).restored().emptied({0, 1})).outlasts_lease);

@@ -12,7 +12,8 @@ constexpr uint32_t kGuests = 4;
 constexpr uint32_t kPages = 4096;
 constexpr uint32_t kResidentPages = 2048;
 
-// Each guest overwrites its memory in order, so every store needs a swap-in and a swap-out.
+// Each guest overwrites its memory in order, so a store needs a swap-in and a swap-out, unless the
+// evictor has spared its page since the last round.
 class WritingHost : public PagingHost {
  public:
   explicit WritingHost(uint64_t nvm_bytes)
@@ -31,8 +32,10 @@ class WritingHost : public PagingHost {
     for (uint32_t i = 0; i < kGuests; ++i) guests.spawn(write_loop(i, rates[i], done[i]));
     world.run_for(kTime);
     std::ranges::fill(done, 0);
+    fault_rates = {};
     world.run_for(kTime);
     for (double& pages : done) pages /= seconds(kTime);
+    for (double& pages : fault_rates) pages /= seconds(kTime);
     return done;
   }
   double total_when_offered(double rate) {
@@ -40,12 +43,16 @@ class WritingHost : public PagingHost {
     return std::accumulate(done.begin(), done.end(), 0.0);
   }
 
+  // Of the rates that offer() last returned, the stores to absent pages. Only those cost a write.
+  std::array<double, kGuests> fault_rates{};
+
  private:
   // A guest makes up for a wait of a few milliseconds, but not for a longer one.
   Task<> write_loop(uint32_t number, double rate, double& done) {
     Memory& memory = guest(number).memory();
     for (Time due = world.now();; ++done) {
       const PageNo page = next_pages_[number]++ % kPages;
+      if (!memory.is_present(page)) ++fault_rates[number];
       co_await memory.access(page, draw_content(world.random(), 1));
       due = std::max(due + std::chrono::round<Duration>(1s / rate), world.now() - 5ms);
       co_await world.loop.sleep(due - world.now());
@@ -88,7 +95,7 @@ TEST(Eviction, BusyGuestsShareAnOverloadedDiskEquallyAndACalmOneKeepsItsPace) {
   const std::vector<double> done = sim.offer({200, 4000, 8000, 16000});
   RecordProperty("rates", fmt::format("{} {} {} {}", done[0], done[1], done[2], done[3]));
   EXPECT_GT(done[0], 190);
-  const auto [least, most] = std::ranges::minmax(std::span(done).subspan(1));
+  const auto [least, most] = std::ranges::minmax(std::span(sim.fault_rates).subspan(1));
   EXPECT_GT(least, 0.7 * most);
 }
 

@@ -342,23 +342,37 @@ class HalfRefilledCopy : public DamagedCopies {
       if (place_of(other).segment() != place_of(page()).segment()) ASSERT_TRUE(free(other));
     }
     copies = copies_of(page());
+    if (copies.size() == 3) ASSERT_NO_FATAL_FAILURE(leave_out_freed_copy());
     ASSERT_EQ(copies.size(), 2);
-    // The frees may have made the pool move one copy. The second must be one that was refilled.
-    const auto was_refilled = [this](const Write& it) {
-      return it.server == copies[1].server && it.data.contains(header_of(page()));
-    };
-    if (std::ranges::none_of(writes, was_refilled)) std::swap(copies[0], copies[1]);
+    // The second must be one that was refilled. One that has moved got the record later.
+    if (last_write_to(copies[0]) < last_write_to(copies[1])) std::swap(copies[0], copies[1]);
+  }
+
+  // The frees may make the pool move one copy, whose bytes then stay in freed space.
+  void leave_out_freed_copy() {
+    uint64_t live_bytes = 0;
+    for (const PageNo it : pages_where(&PageLocation::in_pool)) {
+      if (place_of(it).segment() == place_of(page()).segment()) live_bytes += place_of(it).length();
+    }
+    const auto lacks_it = [&](PoolServer* it) { return it->usage_of(0).used_bytes() < live_bytes; };
+    ASSERT_TRUE(world.run_until([&] { return std::ranges::any_of(cluster.pool(), lacks_it); }, 5s));
+    std::erase_if(copies, [&](const Copy& copy) { return lacks_it(copy.server); });
   }
 
   PageNo page() const { return refilled.front(); }
 
+  // The record's place in `writes`, or their end. Earlier ones were uploads that were given up.
+  size_t last_write_to(const Copy& copy) {
+    for (size_t i = writes.size(); i-- > 0;) {
+      if (writes[i].server == copy.server && writes[i].data.contains(header_of(page()))) return i;
+    }
+    return writes.size();
+  }
+
   void restart_in_the_middle_of_refill() {
-    // Earlier writes of the record were uploads that were given up.
-    const auto write = std::find_if(writes.rbegin(), writes.rend(), [this](const Write& it) {
-      return it.server == copies[1].server && it.data.contains(header_of(page()));
-    });
-    ASSERT_NE(write, writes.rend());
-    replace_disk(*write->server, write->disk_before);
+    const size_t refill = last_write_to(copies[1]);
+    ASSERT_NE(refill, writes.size());
+    replace_disk(*copies[1].server, writes[refill].disk_before);
   }
   void undo_second_half_of_refill() {
     ASSERT_NO_FATAL_FAILURE(restart_in_the_middle_of_refill());

@@ -20,8 +20,17 @@ Two cases are left to the fault model's third exception. Until it reaches somebo
 
 ## Test
 
-`DaemonThatIsPutBack.IsFoundOutThoughItHasPassedTheLostCommit` fails without the fix, with the lost head in etcd and on one witness. `IsFoundOutThoughItRestartsFirst` failed until the disk noted the range, which `IsFoundOutThoughItRebootsFirst` also needs. The simulator cannot copy a process, so they write the lost head themselves. No real snapshot was tried.
+`DaemonThatIsPutBack.IsFoundOutThoughItHasPassedTheLostCommit` fails without the fix, with the lost head in etcd and on one witness. `IsFoundOutThoughItRestartsFirst` failed until the disk noted the range, which `IsFoundOutThoughItRebootsFirst` also needs. The simulator cannot copy a process, so they write the lost head themselves.
 
 ## Cost
 
 An entry in a short list for each head that is sent, and some 25 bytes in each commit of a host that is cut off. After a failure of etcd, the root is read before it is written.
+
+## Open
+
+An independent tester (a model) of this fix tried real snapshots, with QEMU's `savevm` and `loadvm`, and got a stale page in two ways.
+
+- The cut-off daemon reaches one witness that missed the lost write, and then restarts: three runs of three. A head that goes to any node ends the disk's one range. `IsFoundOutThoughItReachesAWitnessThatMissedTheChange` is expected to fail.
+- It restarts five times while cut off: four runs of four, and none with four restarts. The disk keeps four ranges, and drops the oldest. A script in the simulator did not show this, presumably because its client writes nothing after a restart without a lease.
+
+Left to try: a range for each destination, which is forgotten only once that one has been heard.

@@ -33,3 +33,5 @@ The idle timer (commit 003431b0) shifted the simulator's random stream, and 13 s
 - `PoolRollback.NewMembersThatHeardAHostOnceDoNotOutvoteThoseThatHeardItLast`, whose first write succeeded with only 11 of 24 seeds. The host then reached neither etcd nor a majority of its witnesses.
 - `CurrentDiskOnABranch.KeepsEveryPageWhateverItReaches`, in which a write failed with seed 2, for a reason that was not found.
 - `Misreads.InTheCacheKeepNoPageFromBeingDemoted` and `Streaming.CopyingAGuestWritesAlmostNothingAndLeavesItsResidentPages`, which just missed their limits: 31 pages for under 31, and 34 for under 32.
+
+`HalfRefilledCopy` has since been traced: its set-up counted the bytes of a moved copy in freed space. It now passes with seeds 1 to 30.

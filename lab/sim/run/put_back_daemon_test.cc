@@ -5,6 +5,7 @@
 #include "host/ledger/root.h"
 #include "registry/signatures.h"
 #include "rpc/peer.h"
+#include "sim/run/test_known_bug.h"
 #include "sim/run/test_reboot_story.h"
 
 namespace tierswap::sim {
@@ -21,7 +22,7 @@ void reach(RebootStory& story, bool anybody) {
 
 struct Snapshot : RebootStory {
   // The daemon is cut off, and a memory guest's swap-outs take it past the undone change.
-  explicit Snapshot(Knows knows) {
+  explicit Snapshot(Knows knows, bool reaches_another_witness = false) {
     host.vm->space().record_as_memory();
     world.run_for(10s);
     reach(*this, false);
@@ -43,7 +44,18 @@ struct Snapshot : RebootStory {
       Peer peer(future.process, future.port, node_name(pool[0].id), pool[0].address);
       EXPECT_TRUE(world.run(peer.call(request, 10s)).has_ledger_receipt());
     }
+    if (reaches_another_witness) {
+      world.fabric.mend_all();
+      for (PoolActor& node : pool) {
+        if (node.id != pool[1].id) world.fabric.cut(host.computer.port, node.computer.port);
+      }
+    }
     host.computer.port.reset_connections();
+    swap_out_in_silence();
+    EXPECT_GT(counter(), decode(head.counter()));
+  }
+
+  void swap_out_in_silence() {
     world.run_for(5s);
     for (PageNo page = 0, writes = 0; writes < 3; ++page) {
       if (!place_of(page).is_local()) continue;
@@ -51,7 +63,6 @@ struct Snapshot : RebootStory {
       await_answers();
       ++writes;
     }
-    EXPECT_GT(counter(), decode(head.counter()));
   }
 
   void expect_to_be_found_out() {
@@ -72,6 +83,17 @@ TEST(DaemonThatIsPutBack, IsFoundOutThoughItRestartsFirst) {
   story.start(story.host);
   story.world.run_for(2s);
   story.expect_to_be_found_out();
+}
+
+TEST(DaemonThatIsPutBack, IsFoundOutThoughItReachesAWitnessThatMissedTheChange) {
+  expect_known_bug("K9", "it goes on serving", [] {
+    Snapshot story(Knows::etcd, /*reaches_another_witness=*/true);
+    story.swap_out_in_silence();
+    story.host.kill();
+    story.start(story.host);
+    story.world.run_for(2s);
+    story.expect_to_be_found_out();
+  });
 }
 
 TEST(DaemonThatIsPutBack, IsFoundOutThoughItRebootsFirst) {

@@ -21,3 +21,7 @@ A start reads the ring past the cache until two whole reads agree, and keeps eac
 ## Cost
 
 A pool node's start reads up to 32 MiB more, or 64 MiB after a bad read.
+
+## What failed
+
+Two reads can be wrong alike. See [N1512](1512-n1512-two-equal-misreads-hide-a-record.md), whose fix has replaced this one.

@@ -10,10 +10,20 @@ As [X19](1019-x19-an-unreadable-record-log-counts-as-empty.md), but the block wa
 
 The fix for X20 believed two reads that agree. Nothing in the ring told a bad block from one that was torn, or never written.
 
-## Open
+## Fix
 
-A checksum in each sector of the ring, used or not, passed the tester's script and closed N1532 too. But four simulated suites then failed, probably because its extra writes at a first start shift their random stream. Time ran out before that was settled.
+In disk format 8, each sector of the ring ends in a checksum of its bytes and its place, and the ring is filled with such sectors before its first use. A power cut leaves only sectors that check. So after a reboot, one that fails in three reads makes the node count as a witness that has lost data. The ring is filled anew only after the journal has that news. This also closes N1532.
 
 ## Test
 
-`LoggedRecord.IsMissedAfterARebootIfItReadsAsZerosEveryTime` is expected to fail.
+`LoggedRecord.IsMissedAfterOneRebootIfItReadsAsZerosEveryTime` and `IsMissedAfterARebootIfItIsLongAndALaterSectorIsDamaged`. The tester's script passes with each of its options.
+
+## Cost
+
+A batch takes 1.6% more bytes, and still one write. The first start writes the ring once, which is at most 32 MiB, and records go through the journal meanwhile. Damage anywhere in the ring now counts as a loss after a reboot, even where no needed batch lay.
+
+A ring that 0.2.0 wrote has no such checksums. If a reboot and the upgrade coincide, that one start still believes two reads that agree.
+
+## What failed
+
+On paper: an end mark in the block after each batch. A power cut can keep the batch and drop its mark, and that looks like a misread again.

@@ -14,11 +14,11 @@ A wrong checksum ended the log. The header's number proved nothing, since number
 
 A disk's batch numbers now only rise. A header with the next number and a wrong checksum is therefore that batch. If it fits one sector it cannot have been torn, so the node counts it as lost.
 
-This is a fix in part. Damage to a longer last batch, or over its whole header, still passes for a tear or for the log's end.
+That was a fix in part. Damage to a longer last batch, or over its whole header, still passed for a tear or for the log's end. The fix for [N1512](1512-n1512-two-equal-misreads-hide-a-record.md) has replaced it, and covers both.
 
 ## Test
 
-`LoggedRecord.IsMissedAfterARebootWhicheverOfItsFieldsIsDamaged` fails without the fix. `IsNotSuspectedInWhatEarlierBootsHaveLeft` shows that plain reboots keep the id. `IsMissedAfterARebootIfItsWholeHeaderIsDamaged` is expected to fail.
+`LoggedRecord.IsMissedAfterARebootWhicheverOfItsFieldsIsDamaged` fails without the fix. `IsNotSuspectedInWhatEarlierBootsHaveLeft` shows that plain reboots keep the id. `IsMissedAfterARebootIfItsWholeHeaderIsDamaged` passes only with the later fix.
 
 ## Cost
 
@@ -26,4 +26,4 @@ One more pass over the ring's headers at a start. The format is the same.
 
 ## What failed
 
-On paper: counting every bad last batch as lost. A power cut can tear one on every witness at once, and all hosts would then wait for an operator. A whole fix needs a second copy of each batch, which doubles the log's writes.
+On paper: counting every bad last batch as lost. A power cut can tear one on every witness at once, and all hosts would then wait for an operator. We guessed wrongly that a whole fix needs a second copy of each batch.

@@ -7,7 +7,6 @@
 
 #include "base/rare_path.h"
 #include "format/checksum.h"
-#include "io/salvage.h"
 #include "pool/store/changes.h"
 #include "pool/witness/record_ring.h"
 #include "pool/witness/tuning.h"
@@ -55,6 +54,10 @@ class FoldedRecord {
 bool is_difference_from(Serial held, const pb::CatalogUpdate& update) {
   return has_base(update) && !continues_draft(update) && !is_unfinished(update) &&
          decode(update.base()) <= held && held < number_of(update);
+}
+
+void warn_of_giving_up(const Error& error) {
+  spdlog::warn("the record log is given up until a restart: {}", error.message);
 }
 
 }  // namespace
@@ -137,7 +140,7 @@ void RecordLog::Shared::end_write(const Result<>& written) {
   if (written) {
     machine.rollback_marker.last_logged_batch() = next_batch - 1;
   } else {
-    spdlog::warn("the record log is given up until a restart: {}", written.error().message);
+    warn_of_giving_up(written.error());
     is_closed = true;
     admitted.clear();
   }
@@ -213,9 +216,14 @@ void RecordLog::claim_extents() {
 // A disk that is too full for a log does without, until a later start.
 Task<bool> RecordLog::open() {
   pb::PoolChange::RecordLog log = state_.record_log();
-  const Findings found = co_await read_ring(log);
+  const bool has_seals =
+      !log.extents().empty() && log.first_batch() >= RecordRing::kFirstSealedNumber;
+  Task<Findings> reading = has_seals ? read_sealed_ring(log) : read_unsealed_ring(log);
+  const Findings found = co_await reading;
+  const uint64_t found_end =
+      found.batches.empty() ? log.first_batch() : found.batches.rbegin()->first + 1;
   replay(found.batches);
-  const uint64_t end = std::max(found.end, machine_.rollback_marker.last_logged_batch() + 1);
+  const uint64_t end = std::max(found_end, machine_.rollback_marker.last_logged_batch() + 1);
   // Only the marker can show that no acknowledged batch lies in what could not be read.
   const bool is_whole = log.extents().empty() || (found.batches.size() == end - log.first_batch() &&
                                                   (found.is_certain || journal_.has_own_marker()));
@@ -233,34 +241,77 @@ Task<bool> RecordLog::open() {
   for (const uint32_t extent : log.extents())
     offsets.push_back(journal_.offset_of(ExtentId{extent}));
   log.set_key(machine_.loop.random());
-  log.set_first_batch(std::max(end + 1, RecordRing::kFirstUniqueNumber));  // `end` may be torn.
+  log.set_first_batch(end);
   journal_.append(pool_change::record_log(log));
-  const std::scoped_lock lock(shared_->mutex);
-  shared_->ring = RecordRing(std::move(offsets), journal_.extent_bytes(), log.key());
-  shared_->next_batch = log.first_batch();
+  RecordRing ring(std::move(offsets), journal_.extent_bytes(), log.key());
+  if (found.is_sealed) {
+    use(std::move(ring), end);
+  } else {
+    use({}, end);
+    if (ring.size() > 0) blanking_.spawn(blank_and_use(std::move(ring), end));
+  }
   co_return is_whole;
 }
 
-// A misread batch looks like a torn one, so it reads until the drive has twice given the same
-// bytes. A batch with a right checksum counts, whichever read found it.
-Task<RecordLog::Findings> RecordLog::read_ring(const pb::PoolChange::RecordLog& found) {
+// The ring is overwritten only once the journal has its records, or the news of their loss. The
+// journal says that it has seals only once they are durable. Until then, records go to the loop.
+Task<> RecordLog::blank_and_use(RecordRing ring, uint64_t first_batch) {
+  co_await journal_.durable();
+  for (size_t extent = 0; extent < ring.size() / journal_.extent_bytes(); ++extent) {
+    std::vector<NvmWrite> writes = {ring.blank(extent)};
+    const Result<> written = co_await machine_.nvm.persist(std::move(writes));
+    if (!written) co_return warn_of_giving_up(written.error());
+  }
+  pb::PoolChange::RecordLog moved;
+  moved.set_first_batch(std::max(first_batch, RecordRing::kFirstSealedNumber));
+  journal_.append(pool_change::record_log(moved));
+  co_await journal_.durable();
+  use(std::move(ring), moved.first_batch());
+}
+
+void RecordLog::use(RecordRing ring, uint64_t first_batch) {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->ring = std::move(ring);
+  shared_->next_batch = first_batch;
+}
+
+Task<Salvaged> RecordLog::read_ring(const pb::PoolChange::RecordLog& found) {
+  Salvaged ring;
+  for (const uint32_t extent : found.extents()) {
+    const Salvaged part = co_await salvage(machine_.nvm, journal_.offset_of(ExtentId{extent}),
+                                           journal_.extent_bytes(), &Nvm::read_uncached);
+    ring.bytes += part.bytes;
+    ring.unreadable.insert(ring.unreadable.end(), part.unreadable.begin(), part.unreadable.end());
+  }
+  co_return ring;
+}
+
+// A sector with its seal counts, whichever read found it.
+Task<RecordLog::Findings> RecordLog::read_sealed_ring(const pb::PoolChange::RecordLog& found) {
+  Bytes bytes(size(), '\0');
+  bool is_sealed = false;
+  for (int read = 0; read < tuning::kMaxRecordLogReads && !is_sealed; ++read) {
+    const Salvaged ring = co_await read_ring(found);
+    is_sealed = true;
+    for (uint64_t at = 0; at < bytes.size(); at += kSectorSize) {
+      if (RecordRing::is_sealed(bytes, at)) continue;
+      bytes.replace(at, kSectorSize, ring.bytes, at, kSectorSize);
+      is_sealed &= RecordRing::is_sealed(bytes, at);
+    }
+  }
+  co_return Findings{RecordRing::scan(bytes, found), is_sealed, is_sealed};
+}
+
+// Without seals a misread batch looks like a torn one, and two reads that agree are the best
+// evidence. A batch with a right checksum counts, whichever read found it.
+Task<RecordLog::Findings> RecordLog::read_unsealed_ring(const pb::PoolChange::RecordLog& found) {
   Findings findings;
   std::set<uint64_t> whole_reads;
-  for (int read = 0; read < tuning::kMaxRecordLogReads; ++read) {
-    Bytes bytes;
-    bool is_whole = true;
-    for (const uint32_t extent : found.extents()) {
-      const Salvaged part = co_await salvage(machine_.nvm, journal_.offset_of(ExtentId{extent}),
-                                             journal_.extent_bytes(), &Nvm::read_uncached);
-      bytes += part.bytes;
-      is_whole &= part.unreadable.empty();
-    }
-    findings.batches.merge(RecordRing::scan(bytes, found));
-    findings.end =
-        findings.batches.empty() ? found.first_batch() : findings.batches.rbegin()->first + 1;
-    if (!is_whole || whole_reads.insert(checksum(bytes)).second) continue;
-    findings.is_certain = !RecordRing::has_damaged(bytes, found.key(), findings.end);
-    break;
+  for (int read = 0; read < tuning::kMaxRecordLogReads && !findings.is_certain; ++read) {
+    const Salvaged ring = co_await read_ring(found);
+    findings.batches.merge(RecordRing::scan(ring.bytes, found));
+    findings.is_certain =
+        ring.unreadable.empty() && !whole_reads.insert(checksum(ring.bytes)).second;
   }
   co_return findings;
 }

@@ -14,9 +14,12 @@
 #include <memory>
 
 #include "format/messages.pb.h"
+#include "io/salvage.h"
 #include "pool/store/pool_state.h"
 
 namespace tierswap {
+
+class RecordRing;
 
 class RecordLog {
   struct Shared;
@@ -69,11 +72,15 @@ class RecordLog {
  private:
   struct Findings {
     std::map<uint64_t, pb::LoggedRecords> batches;
-    uint64_t end = 0;         // The number after the last.
     bool is_certain = false;  // That the ring has no others.
+    bool is_sealed = false;   // In every sector.
   };
 
-  Task<Findings> read_ring(const pb::PoolChange::RecordLog& found);
+  Task<Salvaged> read_ring(const pb::PoolChange::RecordLog& found);
+  Task<Findings> read_sealed_ring(const pb::PoolChange::RecordLog& found);
+  Task<Findings> read_unsealed_ring(const pb::PoolChange::RecordLog& found);
+  Task<> blank_and_use(RecordRing ring, uint64_t first_batch);
+  void use(RecordRing ring, uint64_t first_batch);
   void replay(const std::map<uint64_t, pb::LoggedRecords>& batches);
 
   Machine machine_;
@@ -82,6 +89,7 @@ class RecordLog {
   uint64_t first_unfolded_batch_ = 0;
   Signal filled_;
   const std::shared_ptr<Shared> shared_;
+  Scope blanking_;
 };
 
 }  // namespace tierswap

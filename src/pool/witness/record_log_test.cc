@@ -1,8 +1,10 @@
 // Records that a pool node acknowledges from its record log, before its journal has them.
 #include <gtest/gtest.h>
 
+#include "format/checksum.h"
+#include "format/plain.h"
 #include "pool/manager/test_pool.h"
-#include "sim/run/test_known_bug.h"
+#include "pool/witness/record_ring.h"
 
 namespace tierswap {
 namespace {
@@ -154,21 +156,49 @@ TEST_F(LoggedRecord, IsMissedAfterARebootWhicheverOfItsFieldsIsDamaged) {
 }
 
 TEST_F(LoggedRecord, IsMissedAfterARebootIfItsWholeHeaderIsDamaged) {
-  sim::expect_known_bug("N1532", "now.disk", [this] {
-    const uint64_t last = send_to_the_log_alone();
-    node.lose_power();
-    for (uint64_t byte = 0; byte < 24; ++byte) node.disk.flip_bit(last + byte);
-    expect_other_ids_after_a_start();
-  });
+  const uint64_t last = send_to_the_log_alone();
+  node.lose_power();
+  for (uint64_t byte = 0; byte < 24; ++byte) node.disk.flip_bit(last + byte);
+  expect_other_ids_after_a_start();
 }
 
-TEST_F(LoggedRecord, IsMissedAfterARebootIfItReadsAsZerosEveryTime) {
-  sim::expect_known_bug("N1512", "now.disk", [this] {
-    const uint64_t last = send_to_the_log_alone();
-    node.lose_power();
-    node.disk.spoil(last, kBlockSize, sim::Damage::zeros);
-    expect_other_ids_after_a_start();
-  });
+TEST_F(LoggedRecord, IsMissedAfterOneRebootIfItReadsAsZerosEveryTime) {
+  const uint64_t last = send_to_the_log_alone();
+  node.lose_power();
+  node.disk.spoil(last, kBlockSize, sim::Damage::zeros);
+  expect_other_ids_after_a_start();
+  const uint64_t disk = owner.read_ledger(0).witness().disk();
+  pool.world.run_for(1s);
+  node.lose_power();
+  pool.start(0);
+  EXPECT_EQ(owner.read_ledger(0).witness().disk(), disk);
+}
+
+TEST_F(LoggedRecord, IsMissedAfterARebootIfItIsLongAndALaterSectorIsDamaged) {
+  pb::LedgerRecord record = difference(1);
+  for (uint64_t segment = 2; segment < 100; ++segment) list(record, segment);
+  std::vector<NvmWrite> writes;
+  node.disk.on_write = [&](const NvmWrite& write) { writes.push_back(write); };
+  send(record);
+  node.disk.on_write = nullptr;
+  ASSERT_EQ(writes.size(), 1U);
+  ASSERT_GT(writes[0].data.size(), kSectorSize);
+  node.lose_power();
+  node.disk.flip_bit(writes[0].offset + kSectorSize);
+  expect_other_ids_after_a_start();
+}
+
+TEST(UnsealedRing, StillYieldsItsBatches) {
+  pb::LoggedRecords batch;
+  batch.add_records(Bytes(1000, 'r'));
+  const Bytes payload = batch.SerializeAsString();
+  pb::PoolChange::RecordLog log;
+  log.set_key(5);
+  log.set_first_batch(2);
+  const std::array<uint64_t, 3> header = {checksum(payload, 5 + 2), 2, payload.size()};
+  Bytes ring = Bytes(kBlockSize, '\0') + Bytes(view_of(header)) + payload;
+  ring.resize(3 * kBlockSize);
+  EXPECT_EQ(RecordRing::scan(ring, log).at(2).records(0), batch.records(0));
 }
 
 TEST_F(LoggedRecord, IsNotSuspectedInWhatEarlierBootsHaveLeft) {

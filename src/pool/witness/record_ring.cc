@@ -1,7 +1,6 @@
 #include "pool/witness/record_ring.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "format/checksum.h"
 #include "format/plain.h"
@@ -16,8 +15,31 @@ struct Header {
   uint64_t length = 0;
 };
 
+constexpr uint64_t kContentsPerSector = kSectorSize - sizeof(uint64_t);
+constexpr uint64_t kContentsPerBlock = kBlockSize / kSectorSize * kContentsPerSector;
+
 uint64_t bytes_for(uint64_t payload_bytes) {
-  return round_up(sizeof(Header) + payload_bytes, kBlockSize);
+  return divide_up(sizeof(Header) + payload_bytes, kContentsPerBlock) * kBlockSize;
+}
+
+// The sectors for a range of the ring. Zeros follow the contents.
+Bytes with_seals(ByteView contents, uint64_t start, uint64_t length) {
+  Bytes sectors;
+  for (uint64_t at = 0; at < length; at += kSectorSize) {
+    const ByteView part = contents.substr(0, kContentsPerSector);
+    contents.remove_prefix(part.size());
+    sectors.append(part).resize(at + kContentsPerSector);
+    const uint64_t seal = checksum(ByteView(sectors).substr(at), start + at);
+    sectors += view_of(seal);
+  }
+  return sectors;
+}
+
+Bytes without_seals(ByteView sectors) {
+  Bytes contents;
+  for (; !sectors.empty(); sectors.remove_prefix(kSectorSize))
+    contents += sectors.substr(0, kContentsPerSector);
+  return contents;
 }
 
 }  // namespace
@@ -25,7 +47,10 @@ uint64_t bytes_for(uint64_t payload_bytes) {
 std::map<uint64_t, pb::LoggedRecords> RecordRing::scan(ByteView bytes,
                                                        const pb::PoolChange::RecordLog& log) {
   std::map<uint64_t, pb::LoggedRecords> batches;
-  for (; !bytes.empty(); bytes.remove_prefix(kBlockSize)) {
+  const bool has_seals = log.first_batch() >= kFirstSealedNumber;
+  const Bytes contents = has_seals ? without_seals(bytes) : Bytes(bytes);
+  const uint64_t step = has_seals ? kContentsPerBlock : kBlockSize;
+  for (bytes = contents; !bytes.empty(); bytes.remove_prefix(step)) {
     const auto header = load<Header>(bytes);
     if (header.number < log.first_batch() || header.length > bytes.size()) continue;
     const Bytes payload(bytes.substr(sizeof header, header.length));
@@ -35,23 +60,13 @@ std::map<uint64_t, pb::LoggedRecords> RecordRing::scan(ByteView bytes,
   return batches;
 }
 
-// The damage may be in any field of the header, so two of the three must fit.
-bool RecordRing::has_damaged(ByteView bytes, uint64_t key, uint64_t number) {
-  if (number < kFirstUniqueNumber) return false;
-  for (; !bytes.empty(); bytes.remove_prefix(kBlockSize)) {
-    const auto header = load<Header>(bytes);
-    const ByteView rest = bytes.substr(sizeof header, kSectorSize - sizeof header);
-    const auto sums_up = [&](uint64_t length) {
-      return header.checksum == checksum(rest.substr(0, length), key + number);
-    };
-    if (header.length <= rest.size()) {
-      if (header.number == number || sums_up(header.length)) return true;
-    } else if (header.number == number &&
-               std::ranges::any_of(std::views::iota(0UZ, rest.size() + 1), sums_up)) {
-      return true;
-    }
-  }
-  return false;
+bool RecordRing::is_sealed(ByteView bytes, uint64_t at) {
+  return load<uint64_t>(bytes.substr(at + kContentsPerSector)) ==
+         checksum(bytes.substr(at, kContentsPerSector), at);
+}
+
+NvmWrite RecordRing::blank(size_t extent) const {
+  return {offsets_[extent], with_seals({}, extent * extent_bytes_, extent_bytes_)};
 }
 
 uint64_t RecordRing::start_for(uint64_t bytes) const {
@@ -67,9 +82,10 @@ bool RecordRing::has_room_for(uint64_t payload_bytes) const {
 std::vector<NvmWrite> RecordRing::append(uint64_t number, const pb::LoggedRecords& batch) {
   const Bytes payload = batch.SerializeAsString();
   ensure(has_room_for(payload.size()), "a batch overwrites none that is still needed");
-  Bytes blocks(view_of(Header{checksum(payload, key_ + number), number, payload.size()}));
-  blocks.append(payload).resize(bytes_for(payload.size()));
-  end_ = starts_[number] = start_for(blocks.size());
+  const Header header{checksum(payload, key_ + number), number, payload.size()};
+  const uint64_t bytes = bytes_for(payload.size());
+  end_ = starts_[number] = start_for(bytes);
+  const Bytes blocks = with_seals(Bytes(view_of(header)) + payload, end_ % size(), bytes);
   std::vector<NvmWrite> writes;
   for (ByteView rest = blocks; !rest.empty(); rest.remove_prefix(kBlockSize), end_ += kBlockSize) {
     const uint64_t offset = offsets_[end_ % size() / extent_bytes_] + end_ % extent_bytes_;

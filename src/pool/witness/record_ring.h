@@ -3,6 +3,10 @@
 //
 //   checksum 8 | number 8 | length 8 | a LoggedRecords message | zeros
 //
+// Those bytes are spread over sectors that each end in a *seal*: a checksum of the sector and of
+// its place. The ring is filled with sealed sectors before its first use. A power cut leaves each
+// sector old or new, and so sealed. One without a seal is therefore damaged or misread, never torn.
+//
 // This class does no I/O, and its owner must lock it.
 #pragma once
 
@@ -15,9 +19,8 @@ namespace tierswap {
 
 class RecordRing {
  public:
-  // From this one on, a disk never has two batches of one number. Release 0.2.0 began with 1 again
-  // after each reboot.
-  static constexpr uint64_t kFirstUniqueNumber = uint64_t{1} << 48;
+  // A log that begins with this number or a later one has seals. Up to disk format 7, none had.
+  static constexpr uint64_t kFirstSealedNumber = uint64_t{1} << 48;
 
   RecordRing() = default;
   // `offsets` are where its extents lie on the disk.
@@ -27,9 +30,10 @@ class RecordRing {
   // The whole batches that the ring's bytes have from the log's first on, by number.
   static std::map<uint64_t, pb::LoggedRecords> scan(ByteView bytes,
                                                     const pb::PoolChange::RecordLog& log);
-  // For a batch that scan() has not found: whether it is there, but damaged. That shows only if it
-  // fits one sector, since a longer one may have been torn, and then was never acknowledged.
-  static bool has_damaged(ByteView bytes, uint64_t key, uint64_t number);
+  // Whether the sector at this offset of the ring's bytes has its seal.
+  static bool is_sealed(ByteView bytes, uint64_t at);
+  // The write that leaves one of the ring's extents with seals and no batch.
+  NvmWrite blank(size_t extent) const;
 
   uint64_t size() const { return offsets_.size() * extent_bytes_; }
   uint64_t used() const { return starts_.empty() ? 0 : end_ - starts_.begin()->second; }

@@ -20,7 +20,7 @@ constexpr size_t kWatchedRuns = 8;
 // hosts. While it is full, records go through the journal.
 constexpr uint64_t kDiskBytesPerRecordLogByte = 256;
 constexpr uint64_t kMaxRecordLogBytes = 32 * kMiB;
-// A start reads it until two reads agree. This many allow for one that fails or is wrong.
+// A start reads it this often before it gives up on a sector that fails or is wrong.
 constexpr int kMaxRecordLogReads = 3;
 // Its records are folded this long after the first, or once it is half full. Each fold costs the
 // loop one update for each host.

@@ -147,6 +147,7 @@ TEST_F(RiskOfADeadNode, IsNotOverstatedJustAfterADrain) {
   PoolServer& leaver = node(0);
   world.run(order_drain(cluster, leaver));
   ASSERT_TRUE(world.run_until([&] { return leaver.status().state() == pb::PoolMember::LEFT; }));
+  leaver.kill();  // The host may not have heard yet that it has left.
   dead.kill();
   ASSERT_TRUE(world.run_until([&] { return bytes_said_to_be_unreachable() > 0; }, 1s));
   const std::string said = refusal_for(dead, false);

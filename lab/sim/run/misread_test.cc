@@ -93,11 +93,12 @@ TEST(Misreads, InTheCacheKeepNoPageFromBeingDemoted) {
   disk.misreads_now = nullptr;
   const std::vector<PageNo> pages = script.pages_where(&PageLocation::in_pool);
   const std::vector<PageNo> cold = script.pages_where(&PageLocation::is_local);
-  EXPECT_EQ(script.write_all(pages), pages.size());
+  // With some seeds, one round ends before the misread pages have had their turn.
+  for (int round = 0; round < 2; ++round) EXPECT_EQ(script.write_all(pages), pages.size());
   std::vector<PageNo> stuck;
   std::ranges::set_intersection(cold, script.pages_where(&PageLocation::is_local),
                                 std::back_inserter(stuck));
-  EXPECT_LT(stuck.size(), cold.size() / 4);
+  EXPECT_EQ(stuck.size(), 0);
   script.heal_and_read();
 }
 

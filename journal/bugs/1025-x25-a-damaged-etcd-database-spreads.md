@@ -25,3 +25,9 @@ See [entry 1570](../1570-checking-an-etcd-database.md) for the figures. A databa
 ## What failed
 
 The first version took a database that was older than its checksum for usable. The test of every byte found a bit that hid all buckets and passed that way. Now only a bad meta page excuses an older database.
+
+## Open
+
+A database that goes bad in service answers from the damage until its next check. It does so for longer if its own disk cannot fault it and no majority is up to outvote it.
+`member_scrub_test.Scrub.test_a_database_that_goes_bad_between_two_checks_does_not_answer` shows the first case, as an expected failure. It races with the check.
+The fix left to try: the proxy passes a read on only if a second member gives the same answer at that revision. That has not been built, and would not help a sole member.

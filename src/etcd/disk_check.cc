@@ -108,8 +108,9 @@ class DiskCheck {
       return {};
     }
     if (Result<> sealed = check_against_seal(*database, seal_); !sealed) return sealed;
-    return last_missing_ > seal_.applied ? Result<>()
-                                         : check_against_log(*database, seal_, requests_);
+    if (last_missing_ > seal_.applied) return {};
+    disk_.is_accounted_for = database->compacted <= seal_.revision;
+    return check_against_log(*database, seal_, requests_);
   }
 
   fs::path member_;

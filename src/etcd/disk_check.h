@@ -31,6 +31,9 @@ struct CheckedDisk {
   LogSummary log;
   DatabaseSeal seal;                          // A new one, for all that its database now holds.
   std::map<uint64_t, std::string> peer_urls;  // Of the members that it lists, by id.
+  // The last seal and the log account for every key. They do not after a snapshot from the leader,
+  // or a compaction beyond that seal.
+  bool is_accounted_for = false;
 };
 
 // It changes nothing. While etcd runs, `database` must be a copy from etcd, and a write to the log

@@ -176,7 +176,9 @@ awaitable<void> serve(std::shared_ptr<ProxyState> state, tcp::socket socket) {
   received.commit(co_await asio::async_read(client, received.prepare(ProxyRules::kOpeningBytes),
                                             use_awaitable));
   client.next_layer().expires_never();
-  if (rules.relays && rules.relays(*caller, beast::buffers_to_string(received.data()))) {
+  const std::string opening = beast::buffers_to_string(received.data());
+  if (rules.relays && rules.relays(*caller, opening)) {
+    if (rules.admits && !co_await rules.admits(*caller, opening)) co_return;
     co_await asio::async_write(server, received.data(), use_awaitable);
     const auto is_revoked = [&] { return state->keys->has_revoked_peer(client.native_handle()); };
     co_await (relay(client, server, is_revoked) && relay(server, client, is_revoked));

@@ -3,6 +3,7 @@
 // that it was opened on may use it, and the rules are called on that thread.
 #pragma once
 
+#include <boost/asio/awaitable.hpp>
 #include <variant>
 
 #include "io/linux/https_client.h"
@@ -24,6 +25,8 @@ struct ProxyRules {
   // kOpeningBytes of them, and no HTTP request is shorter than that.
   static constexpr size_t kOpeningBytes = 16;
   std::function<bool(const std::string& caller, const std::string& opening)> relays{};
+  // If there is one, such a connection first waits for it, and is closed unless it agrees.
+  std::function<boost::asio::awaitable<bool>(std::string caller, std::string opening)> admits{};
   // Every other caller's connections, and the size and rate of its requests, are limited.
   std::function<bool(const std::string& caller)> trusts = [](const std::string&) { return true; };
 };

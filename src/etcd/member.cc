@@ -36,13 +36,13 @@ void remove_sockets() {
   for (const char* socket : {kEtcdSocket, kEtcdPeerSocket, kEtcdMetricsSocket}) ::unlink(socket);
 }
 
-// After the loss of all other disks, the members have begun anew under the same ids.
+// After the loss of all other disks, the members have begun anew under the same ids. Those that
+// do not answer now are asked before etcd hears them; see raft_gate.h.
 Task<bool> is_of_former_history(std::span<EtcdPeer> peers, LogSummary log) {
   for (EtcdPeer& peer : peers) {
     if (!has_history(log) || !std::holds_alternative<RunningMember>(peer.state())) continue;
     const Result<DiskNotes> notes = co_await fetch_notes(peer, tuning::kEtcdFirstPeerTimeout);
-    if (notes && notes->seal.term > log.current_term + tuning::kEtcdTermsOfANewHistory)
-      co_return true;
+    if (notes && is_of_later_history(notes->seal.term, log.current_term)) co_return true;
   }
   co_return false;
 }

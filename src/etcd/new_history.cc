@@ -52,6 +52,10 @@ Result<> write_first_log(const EtcdMemberConfig& config) {
 
 }  // namespace
 
+bool is_of_later_history(uint64_t term, uint64_t own_term) {
+  return term > own_term + tuning::kEtcdTermsOfANewHistory;
+}
+
 Result<> begin_new_history(const EtcdMemberConfig& config) {
   return begin_with(config, config.data / kMemberFolder);
 }

@@ -7,6 +7,9 @@
 
 namespace tierswap {
 
+// Whether elections alone cannot have led from `own_term` to `term`.
+bool is_of_later_history(uint64_t term, uint64_t own_term);
+
 // Raises the term on this member's disk, durably. etcd must not be running.
 Result<> begin_new_history(const EtcdMemberConfig& config);
 

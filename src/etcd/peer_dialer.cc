@@ -34,6 +34,7 @@ struct Route {
   std::shared_ptr<NameLookup> lookup;
   std::shared_ptr<TlsKeys> keys;
   Unix::acceptor acceptor;
+  RaftGate& gate;
   std::string last_failure{};
 };
 
@@ -86,8 +87,14 @@ awaitable<void> pass_on(std::shared_ptr<Route> route, Unix::socket etcd) {
     if (is_news) spdlog::warn("cannot reach {}: {}", route->member, failure);
     co_return;
   }
+  if (!co_await route->gate.may_listen_to(route->member)) co_return;
+  // etcd sends a request only once the last has been answered, so each begins a read.
+  const auto may_pass = [&](ByteView bytes) -> awaitable<bool> {
+    co_return !bytes.starts_with("POST /raft/snapshot ") ||
+        co_await route->gate.may_send_database();
+  };
   const auto is_revoked = [&] { return route->keys->has_revoked_peer(member.native_handle()); };
-  co_await (relay(etcd, member, is_revoked) && relay(member, etcd, is_revoked));
+  co_await (relay(etcd, member, is_revoked, may_pass) && relay(member, etcd, is_revoked));
 }
 
 awaitable<void> accept_loop(std::shared_ptr<Route> route) {
@@ -121,7 +128,7 @@ Result<Unix::acceptor> listen_privately(LinuxLoop& loop, const std::string& path
 
 }  // namespace
 
-Result<> dial_peers_for_etcd(LinuxLoop& loop, const EtcdMemberConfig& config) {
+Result<> dial_peers_for_etcd(LinuxLoop& loop, const EtcdMemberConfig& config, RaftGate& gate) {
   const auto keys = TlsKeys::load(config.tls, make_tls_context);
   if (!keys) return fail(keys);
   for (uint32_t id = 0; id < config.peers.size(); ++id) {
@@ -132,7 +139,7 @@ Result<> dial_peers_for_etcd(LinuxLoop& loop, const EtcdMemberConfig& config) {
     if (!acceptor) return fail(acceptor);
     const auto route = std::make_shared<Route>("etcd/" + std::to_string(id),
                                                std::make_shared<NameLookup>(*address), *keys,
-                                               std::move(*acceptor));
+                                               std::move(*acceptor), gate);
     asio::co_spawn(loop.context(), accept_loop(route), asio::detached);
   }
   return {};

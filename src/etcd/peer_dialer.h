@@ -6,11 +6,12 @@
 #pragma once
 
 #include "etcd/member_config.h"
+#include "etcd/raft_gate.h"
 #include "io/linux/linux_loop.h"
 
 namespace tierswap {
 
 // The sockets are in the working directory, and are served for as long as the loop runs.
-Result<> dial_peers_for_etcd(LinuxLoop& loop, const EtcdMemberConfig& config);
+Result<> dial_peers_for_etcd(LinuxLoop& loop, const EtcdMemberConfig& config, RaftGate& gate);
 
 }  // namespace tierswap

@@ -23,10 +23,20 @@ Result<pid_t> start_peer_proxy(const EtcdMemberConfig& config, const Fd& unshare
     return caller.starts_with("etcd/");
   };
   LinuxLoop loop;
-  const auto proxy =
-      HttpsProxy::open(loop, listen_address(config.peers[config.id]), config.tls,
-                       {.socket = kEtcdPeerSocket, .relays = is_member, .trusts = is_member});
-  const Result<> listening = proxy ? dial_peers_for_etcd(loop, config) : fail(proxy);
+  Result<RaftGate> gate = RaftGate::open(loop, config);
+  if (!gate) {
+    spdlog::error("{}", gate.error().message);
+    ::_exit(1);
+  }
+  // A member whose etcd is stopped makes these two requests too. Neither brings Raft a message.
+  const auto admits = [&](std::string caller, std::string opening) -> boost::asio::awaitable<bool> {
+    co_return opening.starts_with("GET /members ") || opening.starts_with("GET /raft/stream") ||
+        co_await gate->may_listen_to(std::move(caller));
+  };
+  const auto proxy = HttpsProxy::open(
+      loop, listen_address(config.peers[config.id]), config.tls,
+      {.socket = kEtcdPeerSocket, .relays = is_member, .admits = admits, .trusts = is_member});
+  const Result<> listening = proxy ? dial_peers_for_etcd(loop, config, *gate) : fail(proxy);
   if (listening) {
     starting = Fd();
     loop.run();

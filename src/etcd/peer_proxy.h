@@ -3,7 +3,8 @@
 // members' connections to etcd's Unix socket, and ends each as soon as its key is revoked.
 //
 // It is a process of its own, so that the members' traffic does not wait for the supervisor. That
-// process also carries the connections in the other direction; see peer_dialer.h.
+// process also carries the connections in the other direction; see peer_dialer.h. Both directions
+// pass through raft_gate.h.
 #pragma once
 
 #include <sys/types.h>

@@ -42,17 +42,20 @@ class DiskScrub {
     const CheckedDisk disk = check_disk(member_, *database);
     // A write that was under way does not show at the same place twice.
     const bool is_repeated = disk.problem == std::exchange(last_problem_, disk.problem);
-    if (disk.state == State::whole) co_return co_await compare_and_seal(disk.seal);
-    if (!is_repeated) co_return false;
+    faults_in_a_row_ = disk.state == State::whole ? 0 : faults_in_a_row_ + 1;
+    if (disk.state == State::whole) co_return co_await compare_and_seal(disk);
+    if (!is_repeated && faults_in_a_row_ < tuning::kEtcdScrubFaultsInARow) co_return false;
     // Damage elsewhere does no harm until the next start, so the member stops only to be mended.
     if (disk.has_bad_database || co_await can_be_spared())
       co_return fail(Code::corrupt, disk.problem);
     spdlog::error("this member's disk needs mending, but etcd cannot do without it: {}",
                   disk.problem);
+    if (disk.is_accounted_for) co_return co_await compare_and_seal(disk);
     co_return true;
   }
 
-  Task<Result<bool>> compare_and_seal(DatabaseSeal seal) {
+  Task<Result<bool>> compare_and_seal(const CheckedDisk& disk) {
+    DatabaseSeal seal = disk.seal;
     co_await EtcdPeer::ask_all(peers_, tuning::kEtcdFirstPeerTimeout);
     const auto opinions = co_await poll_digests(peers_, seal, tuning::kEtcdFirstPeerTimeout);
     for (const auto [digest, members] : opinions) {
@@ -101,6 +104,7 @@ class DiskScrub {
   std::span<EtcdPeer> peers_;
   Fd seal_file_;  // Opened once, so that a folder which is put in this one's place is not touched.
   std::string last_problem_;
+  int faults_in_a_row_ = 0;
 };
 
 }  // namespace

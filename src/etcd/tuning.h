@@ -34,6 +34,11 @@ constexpr Duration kEtcdMaxScrubInterval = 60s;
 constexpr int kEtcdScrubRestFactor = 20;
 // The pause before the first check, and after one that has come to no verdict.
 constexpr Duration kEtcdScrubRetryDelay = 1s;
+// A fault that moves may be a write that was under way, but not in this many checks in a row.
+constexpr int kEtcdScrubFaultsInARow = 10;
+
+// How often a connection between members looks whether its check has ended; see raft_gate.h.
+constexpr Duration kEtcdGatePollInterval = 2ms;
 
 // A member that finds another this many terms ahead catches up, although its disk is confirmed.
 // Elections are rare, but a history that began a second later is that far ahead; see new_history.h.

@@ -344,6 +344,13 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [469 The long checks, run whole](469-the-long-checks-run-whole.md) | What the audit, the planted bugs and the stock kernels found |
 | [472 The last outside check](472-the-last-outside-check-of-0-2-0.md) | No wrong answer or loss in 50 runs that draw migrations, leases and upgrades |
 
+## Fixing 0.2.0
+
+| Entry | Decided |
+|---|---|
+| [1570 Checking an etcd database](1570-checking-an-etcd-database.md) | The supervisor keeps a checksum that etcd lacks |
+| [1700 What the fixes cost](1700-what-the-fixes-after-0-2-0-cost.md) | They stay, although a storm gets a third of its swap-outs |
+
 ## Old terms
 
 Entries keep the words and the paths of their day. Many have since been replaced by the terms of [the glossary](../docs/architecture.md#terms).

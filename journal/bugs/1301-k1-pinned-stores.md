@@ -42,7 +42,7 @@ Each victim is copied once more, and each batch makes the kernel drain every cor
 | Median swap-out, ms | 3.5, 3.9, 4.9 | 7.3, 7.7, 8.7 |
 | Daemons' processor time, s | 12.4, 13.1, 10.5 | 11.6, 12.2, 11.4 |
 
-The kernel makes those drains one at a time, so a storm may pay more. That was not measured. A busy real-time thread holds them up: see [N1595](1595-n1595-a-real-time-thread-stalls-every-eviction.md).
+The kernel makes those drains one at a time, and [a storm pays much more](../1700-what-the-fixes-after-0-2-0-cost.md). A busy real-time thread holds them up: see [N1595](1595-n1595-a-real-time-thread-stalls-every-eviction.md).
 
 Pinned pages keep their frames. `process_vm_writev` and `process_vm_readv` pin up to 4 MiB at once, so such a call waits for as long as the guest's whole limit is below what it has to pin.
 

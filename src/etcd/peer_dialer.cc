@@ -77,6 +77,11 @@ awaitable<std::string> dial(Route& route, MemberStream& member) {
   co_return *name == route.member ? "" : *name + " answers there";
 }
 
+// etcd sends a request only once the last has been answered, so each begins a read.
+awaitable<bool> may_send(RaftGate& gate, ByteView bytes) {
+  co_return !bytes.starts_with("POST /raft/snapshot ") || co_await gate.may_send_database();
+}
+
 // etcd sees only that its connection was closed, so the reason is logged here.
 awaitable<void> pass_on(std::shared_ptr<Route> route, Unix::socket etcd) {
   using asio::experimental::awaitable_operators::operator&&;
@@ -88,11 +93,7 @@ awaitable<void> pass_on(std::shared_ptr<Route> route, Unix::socket etcd) {
     co_return;
   }
   if (!co_await route->gate.may_listen_to(route->member)) co_return;
-  // etcd sends a request only once the last has been answered, so each begins a read.
-  const auto may_pass = [&](ByteView bytes) -> awaitable<bool> {
-    co_return !bytes.starts_with("POST /raft/snapshot ") ||
-        co_await route->gate.may_send_database();
-  };
+  const auto may_pass = std::bind_front(may_send, std::ref(route->gate));
   const auto is_revoked = [&] { return route->keys->has_revoked_peer(member.native_handle()); };
   co_await (relay(etcd, member, is_revoked, may_pass) && relay(member, etcd, is_revoked));
 }

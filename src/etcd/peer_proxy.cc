@@ -10,6 +10,15 @@
 #include "etcd/peer_dialer.h"
 
 namespace tierswap {
+namespace {
+
+// A member whose etcd is stopped makes these two requests too. Neither brings Raft a message.
+boost::asio::awaitable<bool> may_admit(RaftGate& gate, std::string caller, std::string opening) {
+  co_return opening.starts_with("GET /members ") || opening.starts_with("GET /raft/stream") ||
+      co_await gate.may_listen_to(std::move(caller));
+}
+
+}  // namespace
 
 Result<pid_t> start_peer_proxy(const EtcdMemberConfig& config, const Fd& unshared, Fd starting) {
   const pid_t parent = ::getpid();
@@ -28,11 +37,7 @@ Result<pid_t> start_peer_proxy(const EtcdMemberConfig& config, const Fd& unshare
     spdlog::error("{}", gate.error().message);
     ::_exit(1);
   }
-  // A member whose etcd is stopped makes these two requests too. Neither brings Raft a message.
-  const auto admits = [&](std::string caller, std::string opening) -> boost::asio::awaitable<bool> {
-    co_return opening.starts_with("GET /members ") || opening.starts_with("GET /raft/stream") ||
-        co_await gate->may_listen_to(std::move(caller));
-  };
+  const auto admits = std::bind_front(may_admit, std::ref(*gate));
   const auto proxy = HttpsProxy::open(
       loop, listen_address(config.peers[config.id]), config.tls,
       {.socket = kEtcdPeerSocket, .relays = is_member, .admits = admits, .trusts = is_member});

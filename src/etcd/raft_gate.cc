@@ -48,9 +48,11 @@ asio::awaitable<bool> RaftGate::may_listen_to(std::string member) {
       peers_, member, [](const EtcdPeer& other) { return fmt::format("etcd/{}", other.id()); });
   if (peer == peers_.end()) co_return false;
   std::optional<bool> verdict;
-  const auto ask = [&]() -> Task<> { verdict = co_await shares_history(*peer); };
+  const auto ask = [](Task<bool> question, std::optional<bool>& answer) -> Task<> {
+    answer = co_await question;
+  };
   Scope asking;
-  asking.spawn(ask());
+  asking.spawn(ask(shares_history(*peer), verdict));
   co_await wait_until([&] { return verdict.has_value(); });
   co_return verdict.value_or(false);
 }

@@ -332,7 +332,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [X22](1022-x22-a-restore-during-the-wait-for-the-pool.md) | A start ignores a restore that is announced while it waits for the pool | Fixed |
 | [X23](1023-x23-a-replaced-host-answers-its-client.md) | A replaced host gives its connected client old pages | Fixed |
 | [X24](1024-x24-a-recovery-believes-a-damaged-vm-record.md) | A recovery believes a VM's damaged record in etcd | Fixed |
-| [X25](1025-x25-a-damaged-etcd-database-spreads.md) | One member's damaged database is believed and copied | Fixed |
+| [X25](1025-x25-a-damaged-etcd-database-spreads.md) | One member's damaged database is believed and copied | Open |
 | [X26](1026-x26-a-bad-bit-hides-a-restore.md) | A bad bit in a sole member's database hides a restore | Fixed |
 | [X27](1027-x27-lost-writes-pass-for-a-cold-start.md) | Two old etcd disks pass for a cold start | Fixed |
 | [X28](1028-x28-a-damaged-log-passes-for-whole.md) | A damaged etcd log is cut, and passes for whole | Fixed |
@@ -410,6 +410,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [Z40](1240-z40-the-advice-for-a-damaged-device-does-nothing.md) | The advice for a damaged `nvm_device` does nothing | Fixed |
 | [Z41](1241-z41-a-cut-link-shows-single-copies.md) | One cut link in the pool shows single copies for as long as it lasts | Open |
 | [Z42](1242-z42-a-bare-size-in-a-config.md) | `dram = 16` in a config means 16 bytes | Fixed |
+| [Z43](1243-z43-a-file-size-limit-ends-qemu-silently.md) | A file size limit ends a paged QEMU without a message | Fixed |
 | [K1](1301-k1-pinned-stores.md) | An eviction loses what another process writes into a guest's RAM | Open |
 | [K2](1302-k2-a-restarted-node-forgets-the-roots.md) | A pool node that restarts forgets what it has seen in etcd | Open |
 | [K3](1303-k3-the-safe-order-deletes-paged-guests-pages.md) | The safe order after a restore deletes pages that their guests could check | Open |
@@ -418,7 +419,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [K6](1306-k6-a-replaced-clone-takes-the-host-back.md) | A replaced clone takes its host back | Open |
 | [K7](1307-k7-fuse-answers-the-read-back-from-a-cache.md) | A FUSE file system can answer the read-back from a cache | Fixed |
 | [K8](1308-k8-an-old-etcd-renews-a-replaced-hosts-lease.md) | An old etcd renews the lease of a replaced host without a pool | Open |
-| [K9](1309-k9-a-daemon-that-is-put-back-is-not-found-out.md) | A daemon that is put back with its machine is never found out | Fixed |
+| [K9](1309-k9-a-daemon-that-is-put-back-is-not-found-out.md) | A daemon that is put back with its machine is never found out | Open |
 | [K10](1310-k10-migration-succeeds-although-its-target-has-lost-pages.md) | A migration succeeds although its target has lost pages | Open |
 | [K11](1311-k11-an-old-disk-gives-up-current-pages.md) | A host on an old disk gives up local pages that are still current | Open |
 | [K12](1312-k12-a-power-loss-and-a-bad-sector-undo-a-swap-out.md) | A power loss and a bad sector undo an acknowledged swap-out | Fixed |
@@ -457,9 +458,19 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1507](1507-n1507-a-forced-removal-kills-a-guest-without-the-disk.md) | A forced removal kills a guest that has detached its swap disk | Fixed |
 | [N1510](1510-n1510-a-reloads-repair-has-unchecked-frames.md) | A reload's repair writes frames that it has not checked | Fixed |
 | [N1511](1511-n1511-a-misread-record-of-a-move-is-given-up.md) | A misread record of a move is given up for a bad one | Fixed |
+| [N1512](1512-n1512-two-equal-misreads-hide-a-record.md) | A witness believes two equal misreads of its record log | Fixed |
+| [N1513](1513-n1513-bad-start-marks-stop-the-log-scrub.md) | Bad start marks switch the journal's scrub off | Fixed |
+| [N1514](1514-n1514-damaged-pages-fail-slowly.md) | Reads of damaged local pages take 20 s to fail | Fixed |
+| [N1515](1515-n1515-cancelled-pool-reads-hold-up-live-ones.md) | Cancelled reads of slow pool disks hold up the live ones | Open |
 | [N1530](1530-n1530-a-fenced-witness-acknowledges-old-heads.md) | A witness that has fenced an epoch still acknowledges its heads | Fixed |
 | [N1531](1531-n1531-a-strict-umask-closes-the-way-to-the-sockets.md) | A start by hand under umask 077 closes the way to the sockets | Fixed |
-| [N1532](1532-n1532-a-damaged-record-passes-for-a-torn-one.md) | After a reboot, a witness takes a damaged last record for a torn one | Open |
+| [N1532](1532-n1532-a-damaged-record-passes-for-a-torn-one.md) | After a reboot, a witness takes a damaged last record for a torn one | Fixed |
+| [N1533](1533-n1533-a-start-script-closes-stderr.md) | A start script's closed stderr becomes the guest's RAM | Fixed |
+| [N1534](1534-n1534-status-advises-a-pool-rm-that-refuses.md) | `status` advises a `pool rm` that refuses | Fixed |
+| [N1535](1535-n1535-a-hole-in-the-last-block.md) | A hole in the last block gets a whole NVM file refused | Fixed |
+| [N1536](1536-n1536-a-reload-accepts-ports-that-collide.md) | A reload accepts two ports that no restart can open | Fixed |
+| [N1537](1537-n1537-pool-rm-of-a-hung-disk.md) | `pool rm` of a node whose reads hang never succeeds | Fixed |
+| [N1538](1538-n1538-a-padded-size-without-a-unit.md) | `dram = "16 "` still means 16 bytes | Fixed |
 | [N1550](1550-n1550-the-root-drops-a-copy-that-was-taken-back.md) | The root lists a drop that a catch-up has undone | Fixed |
 | [N1551](1551-n1551-a-start-outruns-the-node-that-knows.md) | A start does not wait for the one node that has seen a lost root | Fixed |
 | [N1552](1552-n1552-a-clone-takes-the-host-during-a-reboot.md) | A refused clone takes the host while the rightful machine reboots | Fixed |
@@ -467,8 +478,12 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1554](1554-n1554-trust-disk-skips-the-catch-up.md) | trust-disk skips the catch-up of a disk that is known to be behind | Fixed |
 | [N1555](1555-n1555-an-interrupted-recovery-forgets-a-fork.md) | An interrupted recovery forgets that its disk had forked | Fixed |
 | [N1556](1556-n1556-a-damaged-vm-record-outlasts-a-recovery.md) | A VM's damaged record in etcd outlasts the recovery that puts the VM right | Open |
+| [N1557](1557-n1557-a-drained-nodes-root-is-not-heeded.md) | A recovery does not heed the root that a drained node has seen | Fixed |
 | [N1570](1570-n1570-a-former-disk-joins-a-new-history.md) | A confirmed disk of the former history joins a new one | Fixed |
 | [N1571](1571-n1571-trust-disk-passes-for-a-cold-start.md) | A member's `--trust-disk` passes for a cold start | Fixed |
+| [N1572](1572-n1572-a-leaders-snapshot-spreads-a-bad-bit.md) | A leader's snapshot spreads a bad bit | Fixed |
+| [N1573](1573-n1573-a-former-history-acknowledges-new-writes.md) | A member of a former history acknowledges new writes | Fixed |
+| [N1574](1574-n1574-a-stray-bit-behind-the-log-ends-the-checks.md) | A stray bit behind the log ends a member's checks | Fixed |
 | [N1590](1590-n1590-short-form-of-mem-lock.md) | `-overcommit mem-lock` is not refused | Fixed |
 | [N1591](1591-n1591-next-guest-waits-for-the-pool.md) | A restarted guest cannot swap out while the pool is away | Open |
 | [N1592](1592-n1592-a-guests-end-on-a-hung-drive-freezes-the-daemon.md) | A guest's end on a hung drive freezes the daemon | Fixed |

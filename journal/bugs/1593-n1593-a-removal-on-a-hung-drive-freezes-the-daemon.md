@@ -12,7 +12,7 @@ The shard's loop joined the VM's thread, which was inside a read of the drive.
 
 ## Fix
 
-A removal still hangs up on the VM's clients at once. It then waits for the threads of both front ends without blocking the loop.
+A removal waits for the threads of both front ends without blocking the loop. A stuck disk's clients [stay connected meanwhile](1599-n1599-a-waiting-removal-is-half-visible.md).
 
 ## Test
 

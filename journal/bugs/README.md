@@ -458,7 +458,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1507](1507-n1507-a-forced-removal-kills-a-guest-without-the-disk.md) | A forced removal kills a guest that has detached its swap disk | Fixed |
 | [N1510](1510-n1510-a-reloads-repair-has-unchecked-frames.md) | A reload's repair writes frames that it has not checked | Fixed |
 | [N1511](1511-n1511-a-misread-record-of-a-move-is-given-up.md) | A misread record of a move is given up for a bad one | Fixed |
-| [N1512](1512-n1512-two-equal-misreads-hide-a-record.md) | A witness believes two equal misreads of its record log | Fixed |
+| [N1512](1512-n1512-two-equal-misreads-hide-a-record.md) | A witness believes two equal misreads of its record log | Open |
 | [N1513](1513-n1513-bad-start-marks-stop-the-log-scrub.md) | Bad start marks switch the journal's scrub off | Fixed |
 | [N1514](1514-n1514-damaged-pages-fail-slowly.md) | Reads of damaged local pages take 20 s to fail | Fixed |
 | [N1515](1515-n1515-cancelled-pool-reads-hold-up-live-ones.md) | Cancelled reads of slow pool disks hold up the live ones | Open |
@@ -493,5 +493,6 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1596](1596-n1596-a-late-fault-on-a-moving-page-ends-the-guest.md) | A late fault on a page that is being moved ends the guest | Fixed |
 | [N1597](1597-n1597-a-paged-domain-sets-a-swap-disks-rate.md) | A paged domain sets the swap rate of another user's swap disk | Fixed |
 | [N1598](1598-n1598-a-memory-guest-waits-for-stuck-workers.md) | A memory guest waits for workers that a hung drive holds | Open |
+| [N1599](1599-n1599-a-waiting-removal-is-half-visible.md) | A removal that waits for a hung drive is half visible | Open |
 | [N1650](1650-n1650-old-denials-make-a-moved-page-lost.md) | Old denials make a page that has moved count as lost | Fixed |
 | [N1651](1651-n1651-pool-rm-counts-dead-members.md) | `pool rm` counts dead members among the two that must remain | Fixed |

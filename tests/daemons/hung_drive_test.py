@@ -4,6 +4,7 @@ import json
 import multiprocessing
 import os
 import random
+import select
 import signal
 import subprocess
 import time
@@ -113,12 +114,27 @@ class HungDrive(unittest.TestCase):
         self.resume()
         wait_until(lambda: not self.cluster.vm("web")["used_bytes"], "the guest's pages to be freed")
 
-    def test_a_stuck_disk_is_removed(self) -> None:
+    def begin_to_remove_a_stuck_disk(self) -> subprocess.Popen[bytes]:
         self.start_stuck_disk(PAGE, PAGE)
         clients = self.cluster.vm("web")["nbd_socket"] + ".clients"
         removal = self.enterContext(subprocess.Popen([TIERSWAP, "vm", "rm", "web", "--force", "--cluster", self.cluster.dir], stderr=subprocess.DEVNULL))
         self.addCleanup(removal.kill)
         wait_until(lambda: not os.path.exists(clients), "the removal to begin")
+        return removal
+
+    @known_bug("N1599", "an idle client is still connected")
+    def test_its_removal_hangs_up_on_an_idle_client(self) -> None:
+        idle = self.enterContext(NbdClient(self.uri))
+        self.begin_to_remove_a_stuck_disk()
+        self.assertTrue(select.select([idle.socket], [], [], 10)[0], "an idle client is still connected")
+
+    @known_bug("N1599", "it is called removed too early")
+    def test_it_is_not_called_removed_while_the_removal_waits(self) -> None:
+        self.begin_to_remove_a_stuck_disk()
+        self.assertNotIn("was removed", self.cluster.command("vm", "show", "web", check=False).stderr, "it is called removed too early")
+
+    def test_a_stuck_disk_is_removed(self) -> None:
+        removal = self.begin_to_remove_a_stuck_disk()
         self.check_neighbour()
         self.resume()
         removal.wait(PATIENCE_S)

@@ -21,7 +21,7 @@ def initrd_with(program, scratch):
     for library in re.findall(r"(/\S+) \(0x", run("ldd", program).stdout):
         (root / library[1:]).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(library, root / library[1:])
-    shutil.copy(program, root)
+    run("strip", "-o", root / Path(program).name, program)  # With its symbols, it would not fit the guest's memory.
     (root / "tmp").mkdir()
     names = "\n".join(str(path.relative_to(root)) for path in sorted(root.rglob("*")))
     archive = subprocess.check_output([FILES / "busybox", "cpio", "-o", "-H", "newc"], input=names.encode(), cwd=root, stderr=subprocess.DEVNULL)

@@ -71,12 +71,14 @@ def status(at, granted=0, used=0, quota=8192, single=0):
     return at, at + 0.1, dict(healthy=True, problems=[], pool=pool, vms=[vm])
 
 
-class DoctoredHistories(unittest.TestCase):
+def verdict(*requests, faults=(), samples=(status(0),)):
     """Each history begins with write 1, acknowledged and read back by second 4."""
+    history = History([write(1, 1, 2), read(1, 3, 4), *requests], list(samples), {"vm": samples[-1][2]["vms"][0]})
+    return " ".join(sorted({kind for kind, _ in check(history, list(faults))}))
 
-    def verdict(self, *requests, faults=(), samples=(status(0),)):
-        history = History([write(1, 1, 2), read(1, 3, 4), *requests], list(samples), {"vm": samples[-1][2]["vms"][0]})
-        return " ".join(sorted({kind for kind, _ in check(history, list(faults))}))
+
+class DoctoredHistories(unittest.TestCase):
+    verdict = staticmethod(verdict)
 
     def test_old_contents(self):
         self.assertEqual(self.verdict(write(2, 5, 8), read(1, 6, 7)), "")

@@ -9,18 +9,17 @@ import argparse
 import json
 import math
 import sys
-from bisect import bisect_left
 from collections import Counter, defaultdict
 from errno import EIO, ENOSPC
 
 from tests.audit.budget import check_budgets
-from tests.audit.excuses import LONGEST_WAIT_S, Excuses
+from tests.audit.errors import Errors
+from tests.audit.excuses import HARMS, LONGEST_WAIT_S, Excuses
 from tests.audit.history import assemble, read_events
 from tests.audit.lives import check_lives
 from tests.audit.order import unexplained
 from tests.audit.stamps import GARBAGE, PAGE, PER_PAGE
 
-HOLD_S = 10
 MOVE_S = 1  # Ample time for the promotion that a read may start.
 
 
@@ -33,49 +32,8 @@ def check_contents(by_page):
             yield "wrong" if alien else "stale", f"{vm} page {page}: {step.request}; it could hold {sorted(possible)[:3]}"
 
 
-def latest_first(neighbours, before):
-    return (neighbours[n] for n in reversed(range(bisect_left(neighbours, before, key=lambda other: other.start))))
-
-
-def last_saved(request, neighbours, counts):
-    """When the latest change that counts, of those acknowledged before the request, was sent; or 0."""
-    return next((other.start for other in latest_first(neighbours, request.start)
-                 if other.op != "read" and other.error == 0 and other.end < request.start and counts(other)), 0)
-
-
-def may_be_lost(request, page, neighbours, excuses):
-    """True if a fault could take the page, and it was not surely replaced between that and the request."""
-    replaced = last_saved(request, neighbours, lambda other: len(other.sectors_of(page)) == PER_PAGE)
-    return any(start < request.end and replaced < end for start, end in excuses.losses(request.vm))
-
-
-def surely_occupied(request, neighbours):
-    """True if the page counted towards the quota all through the request."""
-    written = last_saved(request, neighbours, lambda other: other.op == "write")
-    return written and not any(other.op in ("trim", "zero") and other.end > written
-                               for other in latest_first(neighbours, request.end))
-
-
-def check_error(request, by_page, excuses):
-    pages = [(page, by_page[request.vm, page]) for page in request.pages]
-    if request.error == EIO:
-        needed = [(p, near) for p, near in pages if request.op == "read" or len(request.sectors_of(p)) < PER_PAGE]
-        if not excuses.unreadable(request) and not any(may_be_lost(request, page, near, excuses) for page, near in needed):
-            yield "lost", str(request)
-    elif request.error == ENOSPC and request.op != "read":
-        vm = excuses.history.vms.get(request.vm)
-        at_quota = vm and vm["quota_bytes"] < vm["size_bytes"] and request.op == "write" and not all(
-            surely_occupied(request, near) and not may_be_lost(request, page, near, excuses) for page, near in pages)
-        if not at_quota and not (request.end - request.start > HOLD_S - 0.1 and excuses.lacks_room(request)):
-            yield "refused", f"after {request.end - request.start:.2f} s: {request}"
-    else:
-        yield "odd error", str(request)
-
-
-def check_answers(history, by_page, excuses):
+def check_waits(history, excuses):
     for request in history.requests:
-        if request.error:
-            yield from check_error(request, by_page, excuses)
         slow = request.error is not None and request.end - request.start > LONGEST_WAIT_S
         if request.ignored or (slow and excuses.unexplained_wait(request) > LONGEST_WAIT_S):
             yield "no progress", str(request)
@@ -96,7 +54,7 @@ def check_spared(history, faults):
 
 
 def check_pool_pages_return(history, excuses):
-    """Of any VM, however busy, the loss of the host's disk takes no page that lay untouched in the pool.
+    """Of any VM, however busy, harm to the host's disk takes no page that lay untouched in the pool.
 
     The status only counts such pages. So the untouched pages that are errors afterwards must not outnumber the VM's other pages.
     """
@@ -104,10 +62,9 @@ def check_pool_pages_return(history, excuses):
     for request in history.requests:
         by_vm[request.vm].append(request)
     for vm, requests in by_vm.items():
-        harms = sorted(excuses.losses(vm))
-        for fault in (fault for fault in excuses.of_host(vm) if fault["do"] in ("wipe", "rollback")):
-            before = [(began, seen) for began, ended, status in history.samples if ended < fault["start"]
-                      for seen in status["vms"] if seen["name"] == vm and seen.get("answers", True)]
+        harms = [(loss.start, loss.end) for loss in excuses.losses(vm)]
+        for fault in (fault for fault in excuses.of_host(vm) if fault["do"] in HARMS):
+            before = [(began, seen) for began, ended, seen in history.sights(vm) if ended < fault["start"]]
             if not before:
                 continue
             since, seen = before[-1]
@@ -145,7 +102,7 @@ def check(history, faults):
             request.end = excuses.next_boot(request)
         for page in request.pages:
             by_page[request.vm, page].append(request)
-    complaints = [*check_contents(by_page), *check_answers(history, by_page, excuses), *check_lives(history, excuses),
+    complaints = [*check_contents(by_page), *Errors(by_page, excuses).check(), *check_waits(history, excuses), *check_lives(history, excuses),
                   *check_spared(history, faults), *check_pool_pages_return(history, excuses), *check_status(history, faults),
                   *check_budgets(history, excuses)]
     disks = history.requests or not history.lives

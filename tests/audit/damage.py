@@ -8,10 +8,9 @@ from collections import defaultdict
 from contextlib import ExitStack
 from errno import EIO
 
+from tests.audit.excuses import MOST_RECORDS_IN_A_BLOCK
 from tests.audit.stages import pool_pages, populate, rewrite_into_pool, serves, sweep
 from tests.audit.stamps import PAGE, SECTOR
-
-MOST_RECORDS_IN_A_BLOCK = 12  # The audit's pages compress to no less than a tenth.
 
 
 def frames(disk):

@@ -27,6 +27,9 @@ class Request:
     def sectors_of(self, page):
         return range(max(self.first, page * PER_PAGE), min(self.first + self.count, (page + 1) * PER_PAGE))
 
+    def covers(self, page: int) -> bool:
+        return len(self.sectors_of(page)) == PER_PAGE
+
 
 @dataclass(slots=True)
 class Access:
@@ -94,6 +97,10 @@ class History:
     limits: list = field(default_factory=list)
     holdings: list = field(default_factory=list)  # (when, host, pages held, budget), as budget.py measures them.
     deaths: list = field(default_factory=list)  # (when, VM, exit status) of guests that ended unasked and untold.
+
+    def sights(self, vm: str) -> list[tuple[float, float, dict]]:
+        """The samples in which the VM's host answered, each with only that VM's figures."""
+        return [(began, ended, seen) for began, ended, status in self.samples for seen in status["vms"] if seen["name"] == vm and seen.get("answers", True)]
 
 
 def read_events(paths):

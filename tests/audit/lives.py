@@ -85,7 +85,7 @@ def check_frames(life, limits):
 def check_stop(life, excuses):
     """Only a lost page that it needs stops a guest, and it is told which."""
     at, message = life.stop
-    harmed = any(start < at and life.attached < end for start, end in excuses.losses(life.vm))
+    harmed = any(loss.start < at and life.attached < loss.end for loss in excuses.losses(life.vm))
     needed = {page for access in life.accesses.values() if access.start < at < access.end + 1 for page in access.pages}
     named = re.search(r"page (\d+) .*lost", message)
     if not (harmed and named and int(named[1]) in needed):

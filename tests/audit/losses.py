@@ -1,5 +1,6 @@
 """Scenarios in which disks are emptied, put back in time or damaged."""
 
+import math
 import random
 import time
 from contextlib import ExitStack
@@ -7,8 +8,9 @@ from errno import EIO
 from pathlib import Path
 
 from tests.audit import network
-from tests.audit.excuses import pool_is_whole
+from tests.audit.excuses import MOST_RECORDS_IN_A_BLOCK, pool_is_whole
 from tests.audit.stages import discard_when_asked, during, lose_host_with, pool_pages, populate, retire, serves, sweep
+from tests.audit.stamps import PAGE
 
 SCRUB_S = 95  # A pool node rests for a minute between passes, and a pass takes up to 16 s.
 
@@ -130,10 +132,11 @@ def corrupt_pool(rig):
 def corrupt_host(rig):
     populate(rig)
     for places, length in (100, 1), (20, 4096), (5, 65536), (5000, 1):
-        with rig.fault("corrupt", rig.find("host/0")) as (host,):
+        pages = places * (1 + math.ceil((length - 1) * MOST_RECORDS_IN_A_BLOCK / PAGE))
+        with rig.fault("corrupt", rig.find("host/0"), pages=pages) as (host,):
             host.corrupt(places, length)
         sweep(rig)
-        with rig.down("host/0"), rig.fault("corrupt", [host]):
+        with rig.down("host/0"), rig.fault("corrupt", [host], pages=pages):
             host.corrupt(places, length)
             damaged = [file.read_bytes() for file in host.files()]
         rig.wait_for("the host to serve or stop", lambda: not host.alive() or serves(rig.uris["cold"], 1))

@@ -8,8 +8,8 @@ import time
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
-from tests.audit.check import HOLD_S
 from tests.audit.client import COMMANDS, Client, dial
+from tests.audit.excuses import HOLD_S
 from tests.audit.limits import saved
 from tests.audit.rig import MIB
 from tests.audit.stages import during, pool_pages, populate, serves, sweep

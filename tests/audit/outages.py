@@ -1,5 +1,6 @@
 """Scenarios in which every disk survives, so that no page may be lost."""
 
+import math
 import random
 import subprocess
 import time
@@ -172,7 +173,7 @@ def twins(rig):
                     rig.expect(False, f"a second {node.name} kept running")
                     twin.kill()
             time.sleep(2)
-    with rig.fault("corrupt", rig.find("host/0")) as (host,):  # The disk is emptied under a daemon that lives on.
+    with rig.fault("corrupt", rig.find("host/0"), pages=math.inf) as (host,):  # The disk is emptied under a daemon that lives on.
         with rig.paused("host/0"):
             host.wipe()
             twin = host.spawn()

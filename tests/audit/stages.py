@@ -108,7 +108,7 @@ def retire(rig, name):
 
 
 def expect_no_refusal(rig):
-    """The checker excuses a refusal if two pool nodes were away during the wait. This is for outages that were all too short to cause one."""
+    """The checker takes short outages in a row for one long one. This is for outages that were all too short to cause one."""
     refused = [event for vm in ("rig", *rig.uris) for event in rig.noted(vm, "answer") if event["error"] == ENOSPC]
     rig.expect(not refused, f"{len(refused)} writes were refused, the first at {refused and refused[0]['at']}")
 

@@ -10,8 +10,8 @@ from collections import Counter
 from errno import ENOSPC
 from pathlib import Path
 
-from tests.audit.check import HOLD_S, check, report
-from tests.audit.excuses import RECOVERY_S, kind_of
+from tests.audit.check import check, report
+from tests.audit.excuses import HOLD_S, RECOVERY_S, kind_of
 from tests.audit.history import assemble, read_events
 
 MARGIN_S = 0.5
@@ -42,7 +42,7 @@ def check_machines(logs):
 
 
 def check_refusals(history, faults):
-    """Stricter than check.py, which excuses a refusal if two pool nodes were away at all: some outage must have lasted for the timeout."""
+    """Stricter than check.py, to which short outages in a row are one long one: some outage must have lasted for the timeout."""
     long = [fault for fault in faults if fault["end"] - fault["start"] > HOLD_S - 1]
     for request in history.requests:
         if request.error == ENOSPC and not any(fault["start"] < request.end < fault["end"] + RECOVERY_S for fault in long):

@@ -47,14 +47,16 @@ def a_vm(**changes):
     return Vm(**dict(serial=0, name="vm", host="host/0", role="busy", pages=4, quota=4, dense=100, id="vm", uri="", added=0) | changes)
 
 
-class DoctoredHistories(unittest.TestCase):
-    """Each begins with write 1, acknowledged and read back by second 4."""
+def broken(*requests, events=(), faults=(), pool=POOL, end=100, **vm):
+    """Each history begins with write 1, acknowledged and read back by second 4."""
+    plan = dict(hosts=[dict(mib=8, overbook=1)] * 2, pool_mib=32, write_timeout_s=10)
+    history = History(plan, {0: a_vm(**vm)}, [write(1, 1, 2), read(1, 3, 4), *requests],
+                      spans("member", pool, 0, NEVER) + list(faults), list(events), end)
+    return " ".join(sorted(Verdict(history).complaints))
 
-    def broken(self, *requests, events=(), faults=(), **vm):
-        plan = dict(hosts=[dict(mib=8, overbook=1)] * 2, pool_mib=32, write_timeout_s=10)
-        history = History(plan, {0: a_vm(**vm)}, [write(1, 1, 2), read(1, 3, 4), *requests],
-                          spans("member", POOL, 0, NEVER) + list(faults), list(events), end=100)
-        return " ".join(sorted(Verdict(history).complaints))
+
+class DoctoredHistories(unittest.TestCase):
+    broken = staticmethod(broken)
 
     def test_a_right_history_passes(self):
         self.assertEqual(self.broken(write(2, 5, 8), read(1, 6, 7), read(2, 9, 10), events=[status(5), guest()]), "")
@@ -119,7 +121,7 @@ class DoctoredHistories(unittest.TestCase):
         errors = [read(None, 30, 31, EIO, page) for page in range(2)]
         self.assertEqual(self.broken(*errors, events=[loss(20, in_pool={0: (10, 2)})]), "")
         self.assertEqual(self.broken(*errors, events=[loss(20, in_pool={0: (10, 3)})]), "P28")
-        in_outage = loss(20, in_pool={0: (10, 3)}, pool_was_down=True)
+        in_outage = loss(20, in_pool={0: (10, 3)})
         self.assertEqual(self.broken(write(2, 11, 20, None, 3), *errors, events=[in_outage], faults=spans("down", POOL)), "P28")
         self.assertEqual(self.broken(write(2, 11, 20, None, 1), *errors, events=[in_outage], faults=spans("down", POOL)), "")
 
@@ -161,12 +163,18 @@ class DoctoredHistories(unittest.TestCase):
         for elsewhere in "host/1", "pool/0", "etcd/0":
             self.assertEqual(self.broken(read(1, 5, 50), faults=spans("down", [elsewhere])), "P24")
 
-    def test_a_restored_etcd_is_no_record_while_a_pool_node_is_unheard(self) -> None:
-        refused, restored = write(2, 10, 21, ENOSPC), status(20, problems=[dict(code="ETCD_RESTORED", node="host/0")])
-        self.assertEqual(self.broken(refused, events=[restored], faults=spans("down", POOL[:2])), "")
-        self.assertEqual(self.broken(refused, events=[restored], faults=spans("down", POOL[:1])), "P16")
-        self.assertEqual(self.broken(refused, events=[restored]), "P16")
-        self.assertEqual(self.broken(refused, faults=spans("down", POOL[:2])), "P16")
+    def test_a_restored_etcd_is_no_record_until_most_witnesses_are_heard(self) -> None:
+        refused, shown = write(2, 40, 51, ENOSPC), [status(t, problems=[dict(code="ETCD_RESTORED", node="host/0")]) for t in range(30, 51)]
+        outage, boots = spans("down", ETCD, 20, 25), [event(21, "boot", member) for member in ETCD]
+        one, two = spans("down", POOL[:1], 20, 60), spans("down", POOL[:2], 20, 60)
+        self.assertEqual(self.broken(refused, events=[*boots, *shown], faults=outage + two), "")
+        self.assertEqual(self.broken(refused, events=[*boots, event(21, "boot", "pool/3"), *shown], faults=outage + one), "")
+        self.assertEqual(self.broken(refused, events=[*boots, *shown], faults=outage + one), "P16")
+        self.assertEqual(self.broken(refused, events=[*boots, *shown], faults=outage + one, pool=POOL[:3]), "P16")
+        self.assertEqual(self.broken(refused, events=[*boots, *shown], faults=outage), "P16")
+        self.assertEqual(self.broken(refused, events=[*boots, *shown], faults=outage + spans("down", POOL[:2], 40, 60)), "P16")
+        self.assertEqual(self.broken(refused, events=boots, faults=outage + two), "P16")
+        self.assertEqual(self.broken(refused, events=shown, faults=two), "P16")
 
     def test_guests(self):
         stopped = guest(code=1, said=["page 7 is lost"])

@@ -2,13 +2,15 @@
 
 import itertools
 from collections import defaultdict
+from functools import cache
 
 from tests.campaign.history import MIB, NEVER, PAGE
+from tests.harness.judging import REPLACEMENT_S, WITNESSES, fewest_witnesses
 
 NOTICE_S = 4  # How long a host may need to notice that a node or a link is back.
 STALL_S = 20  # A wait this long, with nothing to wait for, is a hang.
 ETCD = ("etcd/0", "etcd/1", "etcd/2")
-WITNESSES = 4  # At most, for each host. The history does not say which nodes they are.
+SCRUB_S = 95  # A pool node rests for a minute between passes, and a pass takes up to 16 s.
 ABSENCES = ("down", "paused", "hung", "failing")
 
 
@@ -22,7 +24,8 @@ class Conditions:
             self.spans[span.kind, span.node, span.other].append(span)
         self.hosts = {f"host/{number}": settings for number, settings in enumerate(self.plan["hosts"])}
         self.pool = sorted({span.node for span in history.spans if span.node.startswith("pool")})
-        self.reach = {}
+        self.in_reach, self.has_etcd, self.witnesses = cache(self.in_reach), cache(self.has_etcd), cache(self.witnesses)
+        self.eras = [boot["t"] for boot in self.events["boot"] if boot["node"] in ETCD and not self.has_quorum_without(boot["node"], boot["t"])]
         self.shown_restored = [(problem["node"], sample["began"]) for sample in self.events["status"]
                                for problem in sample["status"]["problems"] if problem["code"] == "ETCD_RESTORED"]
 
@@ -40,14 +43,32 @@ class Conditions:
     def apart(self, a, b, t):
         return self.during(["cut"], a, t - NOTICE_S, t, b) + self.during(["cut"], b, t - NOTICE_S, t, a)
 
-    def doubts_etcd(self, node: str, t: float) -> bool:
-        """A restored etcd counts only once the node has heard the whole pool. That is a reason only while `status` says so."""
-        is_shown = any(shown == node and t - NOTICE_S <= at <= t for shown, at in self.shown_restored)
-        return is_shown and any(self.away(other, t) or self.apart(node, other, t) for other in self.unretired(t))
+    def has_quorum_without(self, member: str, t: float) -> bool:
+        """Whether the other two stayed up until this member was back. Otherwise its boot may be a cold start or a restore, which begins an era."""
+        back = max((span.end for span in self.during(["down"], member, t, t)), default=t)
+        return not any(self.during(["down"], other, t, back) for other in ETCD if other != member)
+
+    def open_eras(self, host: str, t: float) -> list[float]:
+        """Those for which the host may still owe its roll call: it has not had etcd and the whole pool for long enough since they began."""
+        at, calm = int(t), 0
+        while at >= 0 and calm <= NOTICE_S:
+            calm = calm + 1 if not self.away(host, at) and self.reaches_etcd(host, at) and not self.stranded(host, at) else 0
+            at -= 1
+        return [began for began in self.eras if at < began <= t]
+
+    def doubts_etcd(self, host: str, t: float) -> bool:
+        """In a new era, etcd counts once the host has heard a majority of its witnesses or the whole pool. Until then `status` must say so."""
+        if not any(shown == host and t - NOTICE_S <= at <= t for shown, at in self.shown_restored) or not self.stranded(host, t):
+            return False
+        if not (eras := self.open_eras(host, t)):
+            return False
+        counted, named = self.witnesses(host, t, named_by=eras[-1] - 1)
+        return 2 * counted <= named
 
     def has_etcd(self, node, t):
-        if self.doubts_etcd(node, t):
-            return False
+        return self.reaches_etcd(node, t) and not self.doubts_etcd(node, t)
+
+    def reaches_etcd(self, node: str, t: float) -> bool:
         up = [member for member in ETCD if not self.away(member, t) and not self.away(member, t - NOTICE_S)]
         return any(not self.apart(a, b, t) and not self.apart(node, a, t) for a, b in itertools.permutations(up, 2))
 
@@ -74,30 +95,51 @@ class Conditions:
 
     def in_reach(self, host, t):
         """The pool nodes that the host can write to. They need not reach each other."""
-        if (host, t) not in self.reach:
-            self.reach[host, t] = [node for node in self.members(t) if not (self.away(node, t) or self.apart(host, node, t))]
-        return self.reach[host, t]
+        return [node for node in self.members(t) if not (self.away(node, t) or self.apart(host, node, t))]
+
+    def stranded(self, host: str, t: float) -> set[str]:
+        return {node for node in self.unretired(t) if self.away(node, t) or self.apart(host, node, t)}
 
     def cuts_in_the_pool(self, t):
         return [f"{a}|{b}" for a, b in itertools.combinations(self.members(t), 2) if self.apart(a, b, t)]
 
-    def witnesses(self, host: str, t: float) -> tuple[int, int]:
+    def witnesses(self, host: str, t: float, named_by: float = NEVER, without: frozenset[str] = frozenset()) -> tuple[int, int]:
         """Of a host without etcd: how many at least can record its changes, and how many it has.
 
         A node counts only if the host has reached it and etcd at one time since it joined, and since its last boot.
         """
+        def can_name(at: int) -> bool:
+            return self.has_etcd(host, at) and not self.away(host, at)
+
         def is_named(node: str) -> bool:
             booted = max((event["t"] for event in self.events["boot"] if event["node"] == node and event["t"] <= t), default=-1)
-            return any(node in self.in_reach(host, at) and self.has_etcd(host, at) and not self.away(host, at)
-                       for at in range(int(t), int(booted), -1))
+            return any(node in self.in_reach(host, at) and can_name(at) for at in range(int(min(t, named_by)), int(booted), -1))
 
-        pool = len(self.unretired(t))
-        size = min(WITNESSES, pool)
-        return size - (pool - sum(map(is_named, self.in_reach(host, t)))), size
+        chance: list[int] = []  # The last seconds in which it could replace a witness.
+        for at in range(int(min(t, named_by)), -REPLACEMENT_S - 1, -1):
+            if len(chance := [*chance, at] if can_name(at) else []) == REPLACEMENT_S:
+                break
+        pool = set(self.unretired(t))
+        lost = pool - set(filter(is_named, self.in_reach(host, t))) | without & pool
+        long_gone = {node for node in pool if any(span.start <= chance[-1] for span in self.during(["down", "paused"], node, chance[0], chance[0]))}
+        steady = pool.intersection(*(self.in_reach(host, at) for at in chance))
+        return fewest_witnesses(len(pool), lost, long_gone, len(steady)), min(WITNESSES, len(pool))
 
-    def refilling(self, t):
-        """Between harm to a pool disk and the next healthy status."""
-        return any(event["t"] <= t <= event.get("repaired", NEVER) for event in self.events["pool harm"])
+    def refilling(self, t: float) -> set[str]:
+        """The pool nodes whose disks were harmed since the last healthy status."""
+        return {event["node"] for event in self.events["pool harm"] if event["t"] <= t <= event.get("repaired", NEVER)}
+
+    def damaged(self, t: float) -> set[str]:
+        """The pool nodes that may have bad blocks. A scrub in an undisturbed pool mends them, unless the other copy may be bad too."""
+        def is_mended(since: float) -> bool:
+            calm = 0
+            for at in range(int(since) + 1, int(t)):
+                calm = 0 if self.cuts_in_the_pool(at) or any(self.away(node, at) for node in self.unretired(at)) else calm + 1
+                if calm >= SCRUB_S:
+                    return not any(loss["node"] is None and loss["t"] <= at for loss in self.events["loss"])
+            return False
+
+        return {event["node"] for event in self.events["pool damage"] if event["t"] <= t and not is_mended(event["t"])}
 
     def stored(self, host, t, uncompressed):
         """No less than the bytes that the host must store, with 128 bytes of index for each page."""
@@ -107,13 +149,13 @@ class Conditions:
         vms = [vm for vm in self.history.vms.values() if vm.host == host and vm.adding <= t <= vm.removed]
         return sum(vm.quota * (page_bytes(vm) + 128) for vm in vms)
 
-    def reason_to_refuse(self, host, t, swap_disk=True, needs_catalog=True):
-        """Why the third promise may not cover a write of this host, or None."""
-        nodes = self.in_reach(host, t)
+    def reason_to_refuse(self, host, t, swap_disk=True, needs_catalog=True, without=frozenset()):
+        """Why the third promise may not cover a write of this host, or None. The pool nodes `without` count as dead."""
+        nodes = [node for node in self.in_reach(host, t) if node not in without]
         if len(nodes) < 2:
             return "fewer than two pool nodes in reach"
         if not self.has_etcd(host, t):
-            counted, named = self.witnesses(host, t)
+            counted, named = self.witnesses(host, t, without=without)
             if swap_disk and 2 * counted <= named:
                 return "neither etcd nor a majority of the witnesses to record it"
             if needs_catalog and counted < 3:
@@ -132,11 +174,14 @@ class Conditions:
         return None
 
     def must_wait(self, host, t, swap_disk, needs_catalog):
-        if self.away(host, t) or any(self.during(["slow"], node, t - NOTICE_S, t) for node in [host, *self.pool]):
+        """A pool node with a slow link excuses as much as a dead one."""
+        slow = frozenset(node for node in [host, *self.pool] if self.during(["slow"], node, t - NOTICE_S, t))
+        if self.away(host, t) or host in slow:
             return True
-        stranded = [node for node in self.unretired(t) if self.away(node, t) or self.apart(host, node, t)]
-        one_copy = self.refilling(t) or any(event["t"] <= t for event in self.events["pool damage"])
-        return len(stranded) >= 2 or stranded and one_copy or self.reason_to_refuse(host, t, swap_disk, needs_catalog)
+        stranded = self.stranded(host, t) | slow
+        if len(stranded) >= 2 or stranded and (self.refilling(t) | self.damaged(t)) - stranded:
+            return True
+        return self.reason_to_refuse(host, t, swap_disk, needs_catalog, without=slow)
 
     def needless_wait(self, host, start, end, swap_disk, excused=(), needs_catalog_until=NEVER):
         """The beginning of STALL_S seconds in which the host had nothing to wait for, or None. `excused` has whole seconds."""

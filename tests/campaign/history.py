@@ -7,6 +7,7 @@ SECTOR, PAGE, MIB = 512, 4096, 1 << 20
 NEVER = float("inf")
 READ, WRITE, TRIM, ZEROES = 0, 1, 4, 6  # As NBD numbers them.
 ZERO, GARBAGE = 0, -1  # What a sector can hold, besides the number of a write.
+LEASE_S = 30
 RECORDS_IN_A_BLOCK = 14  # The clients' smallest page packs into more than 320 bytes.
 
 

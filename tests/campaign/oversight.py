@@ -6,7 +6,9 @@ import re
 import threading
 import time
 
+from tests.campaign.conditions import Conditions
 from tests.campaign.history import NEVER
+from tests.campaign.orders import calls_for
 from tests.campaign.tools import now, until
 
 # The problems that mean that the cluster has not healed. Guests' troubles, such as STALLED, do not.
@@ -70,23 +72,28 @@ class Oversight:
                 harm.setdefault("repaired", now())
         return True
 
+    def rightly_waiting(self, order: str, wording: str) -> list[str]:
+        """The hosts that ask for an order in those words, after faults that call for it. Any other is left waiting, so the cluster does not heal."""
+        problems = self.status()["problems"] if self.status() else []
+        return [problem["node"] for problem in problems if problem["code"] == "HOST_RECOVERING" and re.search(wording, json.dumps(problem))
+                and calls_for(Conditions(self.cluster.history), order, problem["node"], now())]
+
+    def give(self, order: str, host: str) -> None:
+        if self.cluster.command("host", order, host.removeprefix("host/"), "--force")["code"] == 0:
+            self.cluster.reached(f"waits for {order}")
+
     def trust_catalogs_after_restore(self) -> None:
         """This excuses nothing. So it is given only if etcd's restore or cold start is the sole doubt, and no pool page may have lost both copies."""
-        if not self.status() or any(loss["node"] is None for loss in self.cluster.history.all("loss")):
-            return
-        for problem in self.status()["problems"]:
-            if problem["code"] == "HOST_RECOVERING" and re.search("since etcd was restored, nothing shows|trust-catalog is safe", problem["detail"]):
-                self.cluster.command("host", "trust-catalog", problem["node"].removeprefix("host/"), "--force")
+        if not any(loss["node"] is None for loss in self.cluster.history.all("loss")):
+            for host in self.rightly_waiting("trust-catalog", "since etcd was restored, nothing shows|trust-catalog is safe"):
+                self.give("trust-catalog", host)
 
     def discard_unprovable_pages(self):
         """An override that the runbook calls for, and only after pool pages may have lost both copies."""
-        if not self.status() or not any(loss["node"] is None for loss in self.cluster.history.all("loss")):
-            return
-        for problem in self.status()["problems"]:
-            if problem["code"] == "HOST_RECOVERING" and "discard-pages" in json.dumps(problem):
-                loss = self.cluster.event("loss", problem["node"], pages=NEVER, why="host discard-pages", until=NEVER)
-                self.cluster.command("host", "discard-pages", problem["node"].removeprefix("host/"), "--force")
-                loss["until"] = now()
+        for host in self.rightly_waiting("discard-pages", "discard-pages"):
+            loss = self.cluster.event("loss", host, pages=NEVER, why="host discard-pages", until=NEVER)
+            self.give("discard-pages", host)
+            loss["until"] = now()
 
     def insist(self, *words, unless=(), seconds=NEVER):
         """Repeats a command until it succeeds, or gives one of the definite refusals in `unless`, as docs/api.md asks."""

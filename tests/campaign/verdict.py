@@ -10,7 +10,8 @@ from errno import EIO, ENOSPC
 
 from tests.campaign import register
 from tests.campaign.conditions import NOTICE_S, STALL_S, Conditions
-from tests.campaign.history import GARBAGE, MIB, NEVER, PAGE, READ, SECTOR, TRIM, WRITE, ZERO
+from tests.campaign.history import GARBAGE, LEASE_S, MIB, NEVER, PAGE, READ, SECTOR, TRIM, WRITE, ZERO
+from tests.harness.judging import fewest_pages
 
 READ_TRIES_S = 2  # For so long a read that fails is tried, before it is an error.
 TORN_COPY_SYNCS = 3 * 256  # A torn copy may look damaged while it is at most 256 commits old. A commit takes up to three syncs.
@@ -28,7 +29,7 @@ class Verdict:
             for page in request.pages():
                 self.by_page[request.vm, page].append(request)
         self.beyond_quota = set()  # The writes that `check_quotas` lets `check_refusals` pass.
-        self.damaged = defaultdict(set)  # For each host, the pages that only bad blocks excuse.
+        self.damaged = defaultdict(lambda: defaultdict(set))  # By host, and by disk or guest: the failed ranges that only bad blocks excuse.
         self.check_contents()
         self.check_recording()
         self.check_errors()
@@ -76,13 +77,15 @@ class Verdict:
         return writes, reads
 
     def check_recording(self):
-        """A write that only its host knows of would be undone, unseen, by an old disk."""
+        """A write that only its host knows of would be undone, unseen, by an old disk. A read without a lease could miss a successor's write."""
         cut_from_etcd = {span.node for span in self.history.spans if span.kind == "surely cut" and span.other.startswith("etcd")}
         cut_from_etcd |= {span.other for span in self.history.spans if span.kind == "surely cut" and span.node.startswith("etcd")}
-        for request in (request for request in self.history.requests if request.kind == WRITE and request.error == 0):
+        for request in (request for request in self.history.requests if request.error == 0 and self.vms[request.vm].host in cut_from_etcd):
             vm = self.vms[request.vm]
-            if vm.host in cut_from_etcd and self.conditions.cannot_record(vm.host, request.sent, request.done):
+            if request.kind == WRITE and self.conditions.cannot_record(vm.host, request.sent, request.done):
                 self.complain("P89", f"{vm}: {request}, although neither etcd nor a majority of the pool could record it")
+            if request.kind == READ and self.conditions.cannot_record(vm.host, request.sent - LEASE_S, request.done):
+                self.complain("P134", f"{vm}: {request}, although its host had no lease")
 
     def met_failing_reads(self, request):
         return self.conditions.failed_for(self.vms[request.vm].host, request.sent, request.done) >= READ_TRIES_S
@@ -95,22 +98,22 @@ class Verdict:
             if request.error == EIO and must_read and self.met_failing_reads(request):
                 self.allowed["EIO after the host's disk has failed every try"] += 1
                 continue
-            causes = [(loss, page) for loss in self.losses(vm) if loss["t"] < request.done
-                      for page in must_read if not self.renewed(vm, page, loss, request.sent)]
+            causes = [loss for loss in self.losses(vm)
+                      if loss["t"] < request.done and not all(self.renewed(vm, page, loss, request.sent) for page in must_read)]
             if request.error != EIO or not causes:
                 failed_s = self.conditions.failed_for(vm.host, request.sent, request.done)
                 self.complain("P90" if failed_s else "P1", f"{vm}: {request}, although a copy survives; reads failed for {failed_s:.2f} s")
                 continue
-            loss, page = max(causes, key=lambda cause: (cause[0]["pages"], cause[0]["t"]))
+            loss = max(causes, key=lambda cause: (cause["pages"], cause["t"]))
             self.allowed[f"EIO after {loss['why']}"] += 1
-            if len(must_read) == 1 and loss["pages"] < NEVER:
-                self.damaged[vm.host].add((vm.serial, page))
+            if loss["pages"] < NEVER:
+                self.damaged[vm.host][vm.serial].add(range(must_read[0], must_read[-1] + 1))
 
     def check_damage(self):
-        for host, pages in self.damaged.items():
+        for host, failures in self.damaged.items():
             limit = sum(loss["pages"] for loss in self.events["loss"] if loss["node"] in (host, None) and loss["pages"] < NEVER)
-            if len(pages) > limit:
-                self.complain("P37", f"{host}: bad blocks that can hold {limit} records cost {len(pages)} pages")
+            if (cost := sum(map(fewest_pages, failures.values()))) > limit:
+                self.complain("P37", f"{host}: bad blocks that can hold {limit} records cost {cost} pages")
 
     def renewed(self, vm, page, loss, by):
         """Whether the page was written whole or freed after the loss, and before `by`.
@@ -124,7 +127,7 @@ class Verdict:
     def check_survivors(self):
         """The loss of a host's disk costs a VM at most those pages that `vm ls` did not show in the pool.
 
-        Use may bring pages back from the pool, so the VM must have been idle since the count, unless the pool was down.
+        Use may bring a page back from the pool, so those that were used since the count are exempt.
         """
         for loss in self.events["loss"]:
             for serial, (counted, in_pool) in loss.get("in_pool", {}).items():
@@ -133,15 +136,13 @@ class Verdict:
                 if any(other["t"] < loss["t"] and (other["node"] is None or other["t"] > counted) for other in others):
                     continue
                 used = {page for r in requests if r.done > counted - 0.5 and r.sent < loss["t"] for page in r.pages()}
-                if used and not loss.get("pool_was_down"):
-                    continue
                 next_loss = min((other["t"] for other in others if other["t"] >= loss["t"]), default=NEVER)
-                lost = {r.page for r in requests if r.error == EIO and len(r.pages()) == 1 and loss["t"] < r.sent and r.done < next_loss
-                        and not self.met_failing_reads(r)} - used
+                lost = fewest_pages(r.pages() for r in requests if r.error == EIO and loss["t"] < r.sent and r.done < next_loss
+                                    and used.isdisjoint(r.pages()) and not self.met_failing_reads(r))
                 self.checked["pool pages taken back"] += in_pool
-                if len(lost) > vm.pages - in_pool:
+                if lost > vm.pages - in_pool:
                     self.complain("P28", f"{vm} had {in_pool} of {vm.pages} pages in the pool when the host lost its disk "
-                                         f"at {loss['t']:.1f}, and {len(lost)} were lost")
+                                         f"at {loss['t']:.1f}, and {lost} were lost")
 
     def check_quotas(self):
         """A tight VM sends batches of one kind of request, for different whole pages. So bounds on what it stores are known after each."""
@@ -238,7 +239,7 @@ class Verdict:
                     continue
                 if any(loss["t"] < sample["t"] for loss in damage):
                     seconds.add(int(sample["t"]))
-                    self.damaged[vm.host].add((vm.serial, start, int(named[1])))
+                    self.damaged[vm.host][vm.serial, start].add(range(int(named[1]), int(named[1]) + 1))
                 else:
                     self.complain("P91", f"at {sample['t']:.1f} {problem['detail']}, although it has an undamaged copy")
         if seconds:

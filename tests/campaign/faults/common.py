@@ -139,9 +139,13 @@ def change_disk(c, node, old=False, **details):
     """Gives a dead node an empty disk, or its old one."""
     if old:
         node.put_old_disk()
+        if any(damage["node"] == node.name for damage in c.history.all("pool damage")):  # The copy may have been taken before the mend.
+            c.cluster.event("pool damage", node.name)
     else:
         node.put_empty_disk()
         c.bad_blocks[node.name] = 0
     if node.kind == "host":
         c.cluster.event("loss", node.name, pages=NEVER, why="the loss of the host's disk", **details)
         c.load.sweep(node)
+    elif node.kind == "etcd":
+        c.cluster.event("etcd loss", node.name)

@@ -103,7 +103,7 @@ def disk_lost_in_pool_outage(c, rng, host):
         stop(c, node)
     in_pool = count_pool_pages(c, host)
     stop(c, host, reboot=rng.random() < 0.5)
-    change_disk(c, host, in_pool=in_pool, pool_was_down=True)
+    change_disk(c, host, in_pool=in_pool)
     start_in_any_order(rng, [host, *pool, *members])
     time.sleep(rng.choice([0, 6]))
     late.start()

@@ -140,8 +140,7 @@ def etcd_restored(c, rng, host, restore: Callable = put_backups_back):
 def answer_for_the_disk(c, host, is_current: bool) -> None:
     """A host that reboots just after a known restore may wait for the operator, who vouches for its disk or empties it."""
     def asks() -> bool:
-        return any(problem["node"] == host.name and "may have forgotten that this disk is out of date" in problem["detail"]
-                   for problem in c.oversight.status()["problems"])
+        return host.name in c.oversight.rightly_waiting("trust-disk", "may have forgotten that this disk is out of date")
 
     until(lambda: asks() or c.oversight.settle(3), 90)
     if asks() and is_current:

@@ -7,12 +7,10 @@ from random import Random
 from tests.campaign.clients import within
 from tests.campaign.faults.common import both_ways, fault, stop
 from tests.campaign.faults.intruders import LEASE_WAIT_S
-from tests.campaign.history import READ
+from tests.campaign.history import LEASE_S, READ
 from tests.campaign.node import Node
 from tests.campaign.tools import now, until
 from tests.harness.node import copy_folder
-
-LEASE_S = 30
 
 
 def cut_off(c, host: Node) -> contextlib.AbstractContextManager:

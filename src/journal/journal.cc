@@ -58,8 +58,12 @@ std::vector<NvmWrite> Journal::start_marks() const {
   return marks;
 }
 
-Task<Result<>> Journal::check_disk() const {
-  return check_still_there(machine_.nvm, start_marks(), counter_.commits);
+Task<Result<>> Journal::check_disk() {
+  std::vector<NvmWrite> marks = start_marks();
+  for (NvmWrite& mark : marks) mark.data.resize(kBlockSize - kSectorSize);  // Without its number.
+  const Result<> there = co_await check_still_there(machine_.nvm, marks, counter_.commits);
+  if (!there) co_return there;
+  co_return co_await running_marks_.check();
 }
 
 void Journal::append(ByteView change) {
@@ -187,8 +191,17 @@ Task<> Journal::commit(Batch batch) {
 Task<> Journal::persist(std::vector<NvmWrite> writes, std::vector<Surroundings> surroundings) {
   for (const NvmWrite& write : writes) written_bytes_ += write.data.size();
   persisting_since_ = machine_.loop.now();
-  const Result<> persisted =
-      co_await machine_.nvm.persist(in_whole_blocks(std::move(writes), surroundings));
+  writes = in_whole_blocks(std::move(writes), surroundings);
+  const auto marks = running_marks_.is_watching() ? start_marks() : std::vector<NvmWrite>();
+  Result<> persisted;
+  if (marks.size() < 2) {
+    persisted = co_await machine_.nvm.persist(std::move(writes));
+  } else {
+    written_bytes_ += kBlockSize;
+    // The log takes the extents of the last two last.
+    const std::array pair{marks[marks.size() - 2], marks.back()};
+    persisted = co_await running_marks_.persist(std::move(writes), pair);
+  }
   persisting_since_ = kNever;
   // After a failed sync the kernel may have dropped the data, and would call the next sync a
   // success.

@@ -28,6 +28,7 @@
 #include "journal/batch.h"
 #include "journal/frame_log.h"
 #include "journal/group_commit_delay.h"
+#include "journal/running_marks.h"
 
 namespace tierswap {
 
@@ -118,8 +119,10 @@ class Journal {
   // For a node that halts as soon as this returns. The marker may be the only proof of the last
   // commit, so that is sealed first, and so is any commit that is acknowledged meanwhile.
   Task<> erase_marker();
-  // After start(). Fails if the device is no longer the disk that it has been writing to.
-  Task<Result<>> check_disk() const;
+  // After start(). Fails if the device is no longer the disk that it has been writing to. A
+  // copy of that disk from this run is found out if it undoes a write that closely followed a
+  // check.
+  Task<Result<>> check_disk();
   // The counters of the next commits say that nothing has changed since this one, also after a
   // restart. An empty counter ends that, no later than the commit that is being appended to.
   void set_unchanged_since(CommitCounter counter) { unchanged_since_ = counter; }
@@ -242,6 +245,7 @@ class Journal {
   FrameLog log_;
   pb::Superblock superblock_;
   Bytes start_mark_;
+  RunningMarks running_marks_{machine_.loop, machine_.nvm};
 
   CommitCounter counter_;
   CommitCounter unchanged_since_;

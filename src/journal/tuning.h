@@ -53,6 +53,10 @@ constexpr Duration kLogScrubInterval = 60s;
 constexpr uint64_t kLogScrubStepBytes = 64 * kKiB;
 constexpr Duration kLogScrubStepDelay = 10ms;
 
+// Writes are watched for this long after a check of the disk. A migration's target checks every
+// second, so this leaves room for one that is held up.
+constexpr Duration kDiskWatchTime = 30s;
+
 // How many extents a start sorts into used and free before waiting reads get their turn.
 constexpr uint32_t kFreedExtentsPerYield = 1 << 17;
 

@@ -122,6 +122,7 @@ class Watcher {
   bool await_stop() {
     for (;;) {
       if (Clock::now() >= next_question_) ask_for_capabilities();
+      if (Clock::now() >= next_reminder_) remind_hosts();
       pollfd news{.fd = monitor_.get(), .events = POLLIN};
       ::poll(&news, 1, tuning::kArrivalPollInterval / 1ms);
       if ((news.revents & ~POLLIN) != 0) return false;
@@ -141,6 +142,16 @@ class Watcher {
     constexpr std::string_view kQuestion = R"({"execute": "query-migrate-capabilities"})";
     ::send(monitor_.get(), kQuestion.data(), kQuestion.size(), MSG_NOSIGNAL);
     next_question_ = Clock::time_point::max();
+  }
+
+  // Each check of a host's disk has it watch its next writes. A loss also fails all later checks,
+  // so the answer is not awaited.
+  void remind_hosts() {
+    for (const Guard& guard : guards_) {
+      const Fd host = connect_to_launch_socket(std::filesystem::path(guard.socket).parent_path());
+      if (host) send_request(host, {});
+    }
+    next_reminder_ = Clock::now() + tuning::kArrivalReminderInterval;
   }
 
   void read_messages() {
@@ -194,7 +205,8 @@ class Watcher {
   pid_t qemu_ = 0;
   std::string line_;
   Clock::time_point next_question_ = Clock::time_point::max();
-  bool must_check_ = false;  // Before QEMU goes on.
+  Clock::time_point next_reminder_;  // At once, since a swap disk is copied before any event.
+  bool must_check_ = false;          // Before QEMU goes on.
   bool is_loaded_ = false;
   bool is_over_ = false;
 };

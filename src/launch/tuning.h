@@ -32,5 +32,8 @@ constexpr Duration kArrivalStopPollInterval = 1ms;
 // How often a guest that is loaded is checked again, until libvirt has accepted it. That mostly
 // takes less than a tenth of a second, and each check stops QEMU for a few milliseconds.
 constexpr Duration kArrivalRecheckInterval = 50ms;
+// How often its host is reminded to watch its disk. A daemon that has restarted does not until
+// then.
+constexpr Duration kArrivalReminderInterval = 1s;
 
 }  // namespace tierswap::tuning

@@ -5,13 +5,11 @@ import unittest
 
 from tests.harness.bare_guests import MIB, RESUMING, BareGuest, BareGuestTest, in_background
 from tests.harness.idle_qemu import QEMU
-from tests.harness.known_bugs import known_bug
 from tests.harness.migration_relay import Relay
 from tests.harness.processes import wait_until
 
 
 class OverwrittenTarget(BareGuestTest):
-    @known_bug("K10", "the migration succeeded, and the target lacks pages")
     def test_a_copy_from_the_same_run_fails_the_migration(self) -> None:
         self.start_cluster(host_nvm="64MiB")
         source, contents = self.enterContext(BareGuest(self.cluster, [QEMU, "-m", 24])), os.urandom(24 * MIB)

@@ -10,10 +10,14 @@ With etcd down, a domain with its own VM and `TIERSWAP_SWAP_RATE` had neither st
 
 `GuestSettings::apply` sets the rate through etcd, and answers `unreachable`. The launcher repeats its request for as long as it gets that answer.
 
-## Open
+## Fix
 
-The fix left to try: apply the rate locally and record it later, or fail after 30 s as `TransientVms::admit` does.
+The domain starts after one attempt. The rate stays pending in the guest's record, and the daemon sets it once etcd is back.
 
 ## Test
 
-`LimitsAtAStart.test_a_start_with_a_swap_rate_ends_without_etcd` in `tests/hypervisors/domain_limits_test.py` is expected to fail. It passes with its trigger left out.
+`LimitsAtAStart.test_a_start_with_a_swap_rate_ends_without_etcd` was the expected failure. It now also waits for the rate.
+
+## Cost
+
+Until etcd is back, the guest has its VM's former rate.

@@ -37,10 +37,11 @@ class LimitsAtAStart(LimitsTest):
         else:
             self.expect_limits("web", NAMED)
 
-    @known_bug("Y9", "it neither starts nor fails")
     def test_a_start_with_a_swap_rate_ends_without_etcd(self) -> None:
         self.cluster.kill("etcd/0")
         self.assertTrue(finishes(self.launch("web", SWAP_RATE="20MiB").failure, ETCD_WAIT_S + BRIEF_S), "it neither starts nor fails")
+        self.cluster.restart("etcd/0")
+        wait_until(lambda: self.limits("web")["swap_rate_bytes"] == 20 * MIB, "the rate to be set once etcd is back")
 
     @known_bug("Z21", "the limits of web to be")
     def test_a_minimum_that_does_not_fit_is_not_dropped(self) -> None:

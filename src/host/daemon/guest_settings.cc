@@ -39,6 +39,17 @@ Result<pb::VmLimits> completed(pb::VmLimits limits, uint64_t ram_bytes, double o
   return limits;
 }
 
+// Only a zero that the domain names lifts a rate, which may be the operator's.
+bool lacks_rate(const pb::VmSpec& vm, const pb::GuestRecord& guest) {
+  const uint64_t rate = guest.limits().swap_rate_bytes();
+  return (rate != 0 || guest.start().limits().has_swap_rate_bytes()) &&
+         rate != vm.swap_rate_bytes();
+}
+
+bool concerns_pager(const pb::VmLimits& limits) {
+  return limits.minimum_bytes() > 0 || limits.maximum_bytes() > 0 || limits.weight() > 0;
+}
+
 }  // namespace
 
 void scale_to(uint64_t ram_bytes, pb::GuestRecord& record) {
@@ -83,21 +94,20 @@ std::optional<pb::GuestRecord> GuestSettings::recall(const std::string& guest,
 
 Task<Result<>> GuestSettings::apply(pb::VmSpec vm, pb::GuestStart start, pb::VmLimits limits,
                                     uint64_t ram_bytes) {
-  // Only a zero that the domain names lifts a rate, which may be the operator's.
-  const bool has_rate = limits.swap_rate_bytes() != 0 || start.limits().has_swap_rate_bytes();
-  if (has_rate && limits.swap_rate_bytes() != vm.swap_rate_bytes()) {
-    pb::Request request;
-    request.mutable_set_vm()->set_name(vm.name());
-    request.mutable_set_vm()->set_swap_rate_bytes(limits.swap_rate_bytes());
-    const Result<pb::Reply> set = co_await control_.change(std::move(request));
-    if (!set) co_return fail(set);
-  }
   pb::GuestRecord record;
   *record.mutable_start() = start;
   *record.mutable_limits() = limits;
   record.set_ram_bytes(ram_bytes);
-  record.set_is_pending(limits.minimum_bytes() > 0 || limits.maximum_bytes() > 0 ||
-                        limits.weight() > 0);
+  record.set_is_pending(concerns_pager(limits));
+  if (lacks_rate(vm, record)) {
+    pb::Request request;
+    request.mutable_set_vm()->set_name(vm.name());
+    request.mutable_set_vm()->set_swap_rate_bytes(limits.swap_rate_bytes());
+    const Result<pb::Reply> set = co_await control_.change(std::move(request));
+    // A rate needs etcd, and a start must not.
+    if (!set && !failed_with(set, Code::unreachable)) co_return fail(set);
+    if (!set) record.set_is_pending(true);
+  }
   may_have_pending_ |= record.is_pending();
   if (record.is_pending()) started_.notify();
   co_return records_.write(vm.name(), record);
@@ -127,7 +137,7 @@ Task<bool> GuestSettings::try_apply(pb::VmStatus vm) {
   const std::string& name = vm.spec().name();
   std::optional<pb::GuestRecord> record = records_.read(name);
   if (!record || !record->is_pending()) co_return true;
-  if (vm.resident_limit_bytes() == 0) co_return false;
+  if (vm.resident_limit_bytes() == 0 && concerns_pager(record->limits())) co_return false;
   pb::Request request;
   pb::VmLimits& limits = *request.mutable_set_vm();
   limits.set_name(name);
@@ -135,6 +145,8 @@ Task<bool> GuestSettings::try_apply(pb::VmStatus vm) {
   limits.set_minimum_bytes(record->limits().minimum_bytes());
   limits.set_maximum_bytes(record->limits().maximum_bytes());
   limits.set_weight(record->limits().weight());
+  if (lacks_rate(vm.spec(), *record))
+    limits.set_swap_rate_bytes(record->limits().swap_rate_bytes());
   const Result<pb::Reply> set = co_await control_.change(std::move(request));
   if (failed_with(set, Code::unreachable) || failed_with(set, Code::conflict)) co_return false;
   if (!set) spdlog::error("VM {} lacks its guest's limits: {}", name, set.error().message);

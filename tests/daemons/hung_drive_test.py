@@ -144,7 +144,6 @@ class HungDrive(unittest.TestCase):
         self.start_stuck_disk(4 * MIB, 16 * PAGE)
         self.check_neighbour()
 
-    @known_bug("N1598", "a guest that needs no drive waits")
     def test_a_guest_is_copied_beside_those_reads(self) -> None:
         self.cluster.add_vm("blank")
         qemu = self.start_guest("blank")

@@ -162,6 +162,7 @@ Future<> LinuxLoop::offload(Callback work) {
     const auto cores = static_cast<size_t>(SpareCores::this_machine().usable);
     const size_t by_cores = std::clamp(cores, tuning::kMinWorkers, tuning::kMaxWorkers);
     state_->workers.emplace(*this, state_->worker_count > 0 ? state_->worker_count : by_cores);
+    state_->workers->relieve_stuck_threads();
   }
   Promise<> done;
   Future<> future = done.future();

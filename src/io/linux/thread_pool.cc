@@ -6,21 +6,32 @@
 
 namespace tierswap {
 
-ThreadPool::ThreadPool(LinuxLoop& loop, size_t threads) : loop_(loop), wakers_(threads) {
-  try {
-    for (std::condition_variable& waker : wakers_) {
-      threads_.emplace_back([this, &waker] { serve(waker); });
+ThreadPool::ThreadPool(LinuxLoop& loop, size_t threads) : loop_(loop), usual_threads_(threads) {
+  const std::scoped_lock lock(mutex_);
+  if (const Result<> grown = grow_to(threads); !grown)
+    spdlog::warn("started only {} of {} threads: {}", live_threads_, threads,
+                 grown.error().message);
+}
+
+Result<> ThreadPool::grow_to(size_t threads) {
+  for (; live_threads_ < threads; ++live_threads_) {
+    const auto ended = std::ranges::find(workers_, true, &Worker::has_ended);
+    Worker& worker = ended != workers_.end() ? *ended : workers_.emplace_back();
+    try {
+      worker.thread = std::jthread([this, &worker] { serve(worker); });
+    } catch (const std::system_error& error) {
+      if (live_threads_ == 0) throw;
+      return fail(Code::no_space, error.what());
     }
-  } catch (const std::system_error& error) {
-    if (threads_.empty()) throw;
-    spdlog::warn("started only {} of {} threads: {}", threads_.size(), threads, error.what());
+    worker.has_ended = false;
   }
+  return {};
 }
 
 ThreadPool::~ThreadPool() {
   const std::scoped_lock lock(mutex_);
   closing_ = true;
-  for (std::condition_variable& waker : wakers_) waker.notify_one();
+  for (Worker& worker : workers_) worker.woken.notify_one();
 }
 
 void ThreadPool::run(Job job) {
@@ -44,21 +55,33 @@ void ThreadPool::enqueue(Job job) {
     if (jobs_.size() > spinning_ && !sleeping_.empty()) {
       sleeper = sleeping_.back();
       sleeping_.pop_back();
+    } else if (std::exchange(may_watch_, false)) {
+      loop_.post_from_any_thread([this] { watch(std::nullopt); });
     }
   }
   ++queued_;  // Outside the lock, or a spinning thread would block on the lock and go to sleep.
   if (sleeper != nullptr) sleeper->notify_one();
 }
 
-void ThreadPool::serve(std::condition_variable& woken) {
-  while (Job job = next_job(woken)) {
+// The jobs that wait may get stuck too, so the threads double.
+void ThreadPool::watch(std::optional<uint64_t> begun_before) {
+  const std::scoped_lock lock(mutex_);
+  may_watch_ = jobs_.empty();
+  if (may_watch_) return;
+  if (begun_ == begun_before)
+    std::ignore = grow_to(std::min(2 * live_threads_, tuning::kMaxWorkersBesideStuckOnes));
+  loop_.at(loop_.now() + tuning::kStuckWorkersTime, [this, begun = begun_] { watch(begun); });
+}
+
+void ThreadPool::serve(Worker& worker) {
+  while (Job job = next_job(worker)) {
     Callback completion = job();
     last_finished_ = loop_.now();
     if (completion) loop_.post_from_any_thread(std::move(completion));
   }
 }
 
-ThreadPool::Job ThreadPool::next_job(std::condition_variable& woken) {
+ThreadPool::Job ThreadPool::next_job(Worker& worker) {
   std::unique_lock lock(mutex_);
   if (jobs_.empty() && spinning_ == 0 && should_spin_) {
     ++spinning_;
@@ -69,14 +92,21 @@ ThreadPool::Job ThreadPool::next_job(std::condition_variable& woken) {
     --spinning_;
   }
   while (jobs_.empty() && !closing_) {
-    sleeping_.push_back(&woken);
-    woken.wait(lock);
-    std::erase(sleeping_, &woken);
+    // While the usual number are idle, any more have no use.
+    if (sleeping_.size() >= usual_threads_) {
+      --live_threads_;
+      worker.has_ended = true;
+      return nullptr;
+    }
+    sleeping_.push_back(&worker.woken);
+    worker.woken.wait(lock);
+    std::erase(sleeping_, &worker.woken);
   }
   if (closing_) return nullptr;
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
   --queued_;
+  ++begun_;
   return job;
 }
 

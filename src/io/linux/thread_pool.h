@@ -5,6 +5,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -26,10 +27,22 @@ class ThreadPool {
   void run(Job job);                 // Only the loop may call it.
   void run_detached(Callback work);  // Any thread may call it. The loop is not told of its end.
 
+  // From now on, while all threads are stuck, the loop starts more for the jobs that wait. Call it
+  // before any job, and only if the loop runs nothing once the pool has been destroyed.
+  void relieve_stuck_threads() { may_watch_ = true; }
+
  private:
+  struct Worker {
+    std::condition_variable woken;
+    bool has_ended = true;  // Or has not started.
+    std::jthread thread;
+  };
+
+  Result<> grow_to(size_t threads);  // With the lock held.
+  void watch(std::optional<uint64_t> begun_before);
   void enqueue(Job job);
-  void serve(std::condition_variable& woken);
-  Job next_job(std::condition_variable& woken);
+  void serve(Worker& worker);
+  Job next_job(Worker& worker);
 
   LinuxLoop& loop_;
   std::atomic<size_t> queued_ = 0;
@@ -40,11 +53,14 @@ class ThreadPool {
   std::deque<Job> jobs_;
   // The thread that went to sleep last is woken first, because its caches are the warmest.
   std::vector<std::condition_variable*> sleeping_;
-  std::deque<std::condition_variable> wakers_;
   size_t spinning_ = 0;
+  size_t usual_threads_;
+  size_t live_threads_ = 0;
+  uint64_t begun_ = 0;
+  bool may_watch_ = false;  // It is to watch for stuck threads, and does not at present.
   bool closing_ = false;
 
-  std::vector<std::jthread> threads_;
+  std::list<Worker> workers_;  // One that has ended may still be notified, so it is used again.
 };
 
 }  // namespace tierswap

@@ -23,6 +23,11 @@ constexpr Duration kWorkerSpinTime = 80us;
 // need not wait for a long one. Eight can pack more pages than one loop can store.
 constexpr size_t kMinWorkers = 2;
 constexpr size_t kMaxWorkers = 8;
+// Workers that begin no waiting job for this long are taken to be stuck, as in a hung drive, and
+// more threads relieve them. A swap disk has taken its own batches back by then.
+constexpr Duration kStuckWorkersTime = 1s;
+// More than the reads that the VMs of a host give to the workers at once.
+constexpr size_t kMaxWorkersBesideStuckOnes = 512;
 // A loop reports its longest turn of the last one to two of these, which spans a usual scrape.
 constexpr Duration kLongestTurnWindow = 1min;
 
@@ -108,8 +113,9 @@ constexpr Duration kEtcdReadTimeout = 1s;
 // For listing a prefix, which may be large, for a change, which waits for a quorum's sync, and for
 // a read from the only member, since there is no next one to try.
 constexpr Duration kEtcdSlowCallTimeout = 3s;
-// Connections to one server that are kept open. More would save handshakes only in bursts.
-constexpr size_t kMaxIdleHttpsConnections = 2;
+// Connections to one server that are kept open. An etcd member has many requests to another at
+// once.
+constexpr size_t kMaxIdleHttpsConnections = 16;
 
 // How much of a long HTTPS answer is read at a time: one TLS record. Beast's default is 512 bytes.
 constexpr size_t kHttpsReadBytes = 16 * kKiB;

@@ -11,6 +11,7 @@
 
 #include <csignal>
 #include "attach/tuning.h"
+#include "base/deferred.h"
 
 namespace tierswap {
 namespace {
@@ -45,8 +46,12 @@ Result<std::unique_ptr<DaemonLink>> DaemonLink::open(Options options) {
   sigset_t before;
   ::sigfillset(&all);
   ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  link->thread_ = std::thread(&DaemonLink::reconnect_loop, link.get());
-  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  const Deferred unblock([&] { ::pthread_sigmask(SIG_SETMASK, &before, nullptr); });
+  try {
+    link->thread_ = std::thread(&DaemonLink::reconnect_loop, link.get());
+  } catch (const std::system_error& error) {
+    return fail_errno("paged memory needs one more thread", error.code().value());
+  }
   return link;
 }
 

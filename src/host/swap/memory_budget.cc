@@ -39,6 +39,18 @@ void MemoryBudget::Membership::update() {
   budget_.fit();
 }
 
+MemoryBudget::Absentee::Absentee(Reservation& its_own, int64_t limit)
+    : budget_(its_own.budget_), reservation_(&its_own) {
+  ++budget_.absentees_;
+  if (budget_.absent_limits_.empty()) budget_.last_return_ = budget_.loop_.now();
+  budget_.absent_limits_[reservation_] = limit;
+}
+
+MemoryBudget::Absentee::~Absentee() {
+  --budget_.absentees_;
+  budget_.absent_limits_.erase(reservation_);
+}
+
 // libvirt reverts a domain to a snapshot by starting a new QEMU. That takes the old one's place
 // even on a host that has promised too much, which is then no worse off than before.
 bool MemoryBudget::Reservation::has_just_had(int64_t pages) const {
@@ -50,14 +62,19 @@ bool MemoryBudget::Reservation::has_just_had(int64_t pages) const {
 
 Result<> MemoryBudget::Reservation::check(int64_t pages) const {
   const int64_t capacity = budget_.capacity();
-  const int64_t left = std::max<int64_t>(capacity - budget_.promised() + pages_, 0);
+  int64_t withheld = 0;  // Nothing can be evicted from a guest that is absent.
+  for (const auto& [other, limit] : budget_.absent_limits_) {
+    if (other != this) withheld += std::max<int64_t>(limit - other->pages_, 0);
+  }
+  const int64_t left = std::max<int64_t>(capacity - budget_.promised() - withheld + pages_, 0);
   if (capacity == 0 || pages <= std::max(pages_, left) || has_just_had(pages)) return {};
   return fail(
-      Code::no_space,
+      withheld > 0 && budget_.is_early() ? Code::unreachable : Code::no_space,
       fmt::format("{} needs at least {} of DRAM, and its host has {} of {} left to promise; "
-                  "use another host, or lower its entitlement and raise its quota",
+                  "{}use another host, or lower its entitlement and raise its quota",
                   guest_, format_size(pages * kPageSize), format_size(left * kPageSize),
-                  format_size(capacity * kPageSize)));
+                  format_size(capacity * kPageSize),
+                  withheld > 0 ? "let its stopped guests continue, " : ""));
 }
 
 void MemoryBudget::Reservation::set(int64_t pages) {
@@ -147,14 +164,27 @@ int64_t MemoryBudget::brought_by(int64_t more_entitlement) const {
   return std::max<int64_t>(std::min(more_entitlement, room), 0);
 }
 
+bool MemoryBudget::is_early() const {
+  return loop_.now() < last_return_ + tuning::kLenderReturnTimeout;
+}
+
+// Nothing, unless all the absentees have stayed away, and their limits are known.
+std::optional<int64_t> MemoryBudget::held_by_stopped_guests() const {
+  if (absentees_ > 0 && (is_early() || absent_limits_.size() < absentees_)) return std::nullopt;
+  int64_t pages = 0;
+  for (const auto& [guest, limit] : absent_limits_) pages += limit;
+  return pages;
+}
+
 int64_t MemoryBudget::total() const {
   const int64_t entitlements = sum_of(&MemoryShare::entitlement);
   const int64_t minimums = sum_of(&MemoryShare::minimum);
   int64_t total = entitlements;
   if (absentees_ > 0) {
     // A borrower that returns before its lenders keeps its loans while they may be about to.
-    const bool is_early = loop_.now() < last_return_ + tuning::kLenderReturnTimeout;
-    total = is_early ? allowance_ : std::min(entitlements, allowance_);
+    total = is_early() ? allowance_ : std::min(entitlements, allowance_);
+    if (const std::optional<int64_t> held = held_by_stopped_guests())
+      total = capacity() > 0 ? std::clamp(capacity() - *held, total, entitlements) : entitlements;
   }
   return capacity() > 0 ? std::min(total, std::max(capacity(), minimums)) : total;
 }
@@ -170,8 +200,15 @@ void MemoryBudget::put_in_force(int64_t pages) {
 }
 
 void MemoryBudget::update_in_force() {
-  const int64_t wanted = total();
-  if (wanted > in_force_ || (absentees_ == 0 && granted() <= wanted)) put_in_force(wanted);
+  const int64_t of_members = total();
+  const std::optional<int64_t> held = held_by_stopped_guests();
+  int64_t wanted = of_members + held.value_or(0);
+  // If that does not fit, the members have got nothing beyond their allowance, so the budget
+  // stands.
+  if (absentees_ > 0 && capacity() > 0 && wanted > capacity())
+    wanted = std::max(in_force_, of_members);
+  if (wanted > in_force_ || (held && granted() <= of_members)) put_in_force(wanted);
+  if (held && absentees_ > 0) allowance_ = of_members;
 }
 
 std::vector<MemoryShare*> MemoryBudget::describe_all() {

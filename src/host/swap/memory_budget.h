@@ -63,17 +63,22 @@ class MemoryBudget {
     int64_t entitlement_ = 0;  // At the last update. The share's may have been scaled.
   };
 
+  class Reservation;
+
   // Stands for a guest that may be alive but is no member, such as one that outlived the last
   // daemon. It may hold frames that it borrowed, so while any is absent, the members get no more
-  // than they had between them.
+  // than they had between them. If it stays away, and the limit of each such guest is known, they
+  // get as much of their entitlements as the host has room for.
   class Absentee {
    public:
     explicit Absentee(MemoryBudget& budget) : budget_(budget) { ++budget_.absentees_; }
+    Absentee(Reservation& its_own, int64_t limit);
     Absentee(const Absentee&) = delete;
-    ~Absentee() { --budget_.absentees_; }
+    ~Absentee();
 
    private:
     MemoryBudget& budget_;
+    const Reservation* reservation_ = nullptr;
   };
 
   // A guest's minimum, set aside from its admission until it has exited. That is longer than its
@@ -86,12 +91,15 @@ class MemoryBudget {
     Reservation(const Reservation&) = delete;
     ~Reservation() { set(0); }
 
-    // Whether it may become this large.
+    // Whether it may become this large. It is `unreachable` while that may depend on guests that
+    // are about to attach again.
     Result<> check(int64_t pages) const;
     void set(int64_t pages);
+    bool is_set() const { return pages_ > 0; }
     void note_guest_left();  // It may have exited, and a namesake may soon take its place.
 
    private:
+    friend class Absentee;
     bool has_just_had(int64_t pages) const;
 
     MemoryBudget& budget_;
@@ -116,6 +124,8 @@ class MemoryBudget {
   int64_t capacity() const;  // Zero if there is no limit.
   int64_t promised() const;
   int64_t brought_by(int64_t more_entitlement) const;
+  bool is_early() const;  // Absentees may be about to return.
+  std::optional<int64_t> held_by_stopped_guests() const;
   int64_t total() const;  // What the members are to hold between them.
   int64_t granted() const;
   void put_in_force(int64_t pages);
@@ -137,6 +147,7 @@ class MemoryBudget {
   std::map<std::string, std::pair<int64_t, Time>> just_ended_;
   std::list<Membership*> members_;
   uint32_t absentees_ = 0;
+  std::map<const Reservation*, int64_t> absent_limits_;  // Those that are known.
   int64_t allowance_ = 0;  // The part of the budget that no absentee can be holding.
   Time last_return_;
   Signal changed_;

@@ -10,10 +10,16 @@ On a host of 56 MiB, a guest of 8 MiB was stopped with SIGSTOP and the daemon re
 
 `MemoryBudget` takes a leaving member's limit out of its allowance. The budget in force never falls while any guest is absent, and each start raises it, until it has reached the host's capacity.
 
-## Open
+## Fix
 
-The fix left to try: let an `Absentee` carry the limit that its guest had, and take that off the budget in force when its lock is released.
+The daemon notes each guest's limit in that guest's lock file, so the next daemon knows the most that an absent guest holds. Once absent guests have had 5 s to return, the budget in force is their limits plus the others' entitlements, within the host's capacity. So it falls again when a guest exits.
+
+If 0.2.0 was the guest's last daemon, all of its VM's size counts.
 
 ## Test
 
-`StoppedGuest.test_guests_that_exit_give_their_memory_back` in `tests/memory/stopped_guest_test.py` is expected to fail. It passes with its trigger left out.
+`StoppedGuest.test_guests_that_exit_give_their_memory_back` fails without the fix.
+
+## Cost
+
+Two system calls for each change of a guest's limit.

@@ -10,10 +10,14 @@ A guest that filled the host's cap was stopped with SIGSTOP, and the daemon rest
 
 A stopped guest cannot attach again, so it counts as holding the whole budget. `Reservation::check` counts only its minimum.
 
-## Open
+## Fix
 
-The fix left to try: refuse a newcomer whose minimum exceeds what the members, and the capacity beyond the budget in force, can give.
+Admission counts [an absent guest's limit](1106-y6-exited-guests-use-up-the-budget.md) in place of its minimum. A newcomer that does not fit is refused, and told of the stopped guests.
 
 ## Test
 
-`StoppedGuest.test_a_newcomer_gets_its_minimum_or_is_refused` in `tests/memory/stopped_guest_test.py` is expected to fail. It passes with its trigger left out.
+`StoppedGuest.test_a_newcomer_gets_its_minimum_or_is_refused` fails without the fix.
+
+## Cost
+
+Just after a restart of a full host, a newcomer waits up to 5 s for the other guests to attach again.

@@ -6,7 +6,6 @@ from unittest import mock
 
 from tests.harness.bare_guests import in_background
 from tests.harness.cluster import Cluster
-from tests.harness.known_bugs import known_bug
 from tests.harness.memory_guest import PAGE, MemoryGuest
 from tests.harness.processes import compile_c, wait_until
 
@@ -26,7 +25,6 @@ class DamagedNotes(unittest.TestCase):
     def has_its_pages(self) -> bool:
         return list(map(self.guest.read, range(PAGES))) == self.pages
 
-    @known_bug("K14", "it is stopped, although its pages are stored")
     def test_a_guest_outlives_its_file_of_versions(self) -> None:
         """Like a guest of 0.1.0, this one brings no memfd for its versions."""
         os.unlink(self.guest.path + ".versions")
@@ -37,7 +35,6 @@ class DamagedNotes(unittest.TestCase):
         self.assertIsNone(self.guest.stopped, "it is stopped, although its pages are stored")
         self.assertTrue(reading.result())
 
-    @known_bug("K27", "the error has ended the daemon")
     def test_a_hardware_error_in_them_spares_the_daemon(self) -> None:
         """A preloaded library plays the kernel's part."""
         request, draft = self.cluster.scratch / "poison", self.cluster.scratch / "draft"
@@ -54,6 +51,15 @@ class DamagedNotes(unittest.TestCase):
         reading = in_background(self.has_its_pages)
         wait_until(lambda: reading.done() or self.guest.stopped or not daemon.alive(), "the daemon to meet the error")
         self.assertTrue(daemon.alive(within_s=1), "the error has ended the daemon")
+        self.assertIn("hardware memory error", self.guest.stopped)
+        self.assertFalse(reading.done(), "it has got pages without its notes")
+
+    def test_a_file_of_versions_that_is_cut_short_spares_the_daemon(self) -> None:
+        os.truncate(self.guest.path + ".versions", 0)
+        in_background(self.has_its_pages)
+        daemon = self.cluster.node("host/0")
+        wait_until(lambda: self.guest.stopped or not daemon.alive(), "the daemon to miss the versions")
+        self.assertTrue(daemon.alive(within_s=1))
 
 
 if __name__ == "__main__":

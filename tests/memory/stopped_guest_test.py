@@ -19,7 +19,6 @@ class StoppedGuest(BareGuestTest):
     def setUp(self) -> None:
         self.start_cluster(host_nvm="64MiB")
 
-    @known_bug("Y6", "start [2-9] gets no memory")
     def test_guests_that_exit_give_their_memory_back(self) -> None:
         self.add_full_guest("small", 8, 8).stop()
         self.restart_host(memory="56MiB")
@@ -31,7 +30,6 @@ class StoppedGuest(BareGuestTest):
             job.quit()
             wait_until(lambda: not self.cluster.vm("job")["in_use"], "the guest to have gone")
 
-    @known_bug("Y7", "it was admitted, and gets no memory")
     def test_a_newcomer_gets_its_minimum_or_is_refused(self) -> None:
         self.cap_memory(8)
         self.add_full_guest("old", 16, 8).stop()
@@ -43,6 +41,10 @@ class StoppedGuest(BareGuestTest):
             self.assertTrue(finishes(lambda: new.write(os.urandom(MIB // 2))), "it was admitted, and gets no memory")
 
     @known_bug("Y8", "the lender to get its memory back")
+    def test_a_lender_gets_its_memory_back_on_a_full_host(self) -> None:
+        self.cap_memory(14)
+        self.test_a_lender_gets_its_memory_back()
+
     def test_a_lender_gets_its_memory_back(self) -> None:
         lender = self.add_guest("lender", 16, 12)
         self.assertEqual(lender.failure(), "")

@@ -56,9 +56,13 @@ std::vector<PageRange> search_present(const Fd& file) {
   }
 }
 
-// Touching a page with a hardware memory error kills a process. Without this check, one such page
-// among a guest's notes would kill each daemon that the guest attaches to.
-Result<Mapping> map_notes(const Fd& file, uint64_t bytes) {
+std::unexpected<Error> damaged_notes() {
+  return fail(Code::lost,
+              "the guest's notes of its swapped-out pages have a hardware memory error, or their "
+              "file was cut short");
+}
+
+Result<GuardedMapping> map_notes(const Fd& file, uint64_t bytes) {
   Result<Mapping> notes = Mapping::of(file, bytes);
   // The daemon is short of memory. Any other error would stop a guest that is attaching again.
   if (!notes) return fail(Code::unreachable, notes.error().message);
@@ -66,11 +70,10 @@ Result<Mapping> map_notes(const Fd& file, uint64_t bytes) {
     if (::madvise(notes->as<char>(run.first * kPageSize), run.count * kPageSize,
                   MADV_POPULATE_READ) != 0 &&
         errno == EHWPOISON) {
-      return fail(Code::lost,
-                  "the guest's notes of its swapped-out pages have a hardware memory error");
+      return damaged_notes();
     }
   }
-  return notes;
+  return GuardedMapping(std::move(*notes));
 }
 
 }  // namespace
@@ -101,13 +104,14 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
     return fail(Code::not_found, "the guest's VM was removed");
   }
   owner = VmId{vm.id()};
-  std::unique_ptr<LinuxGuestMemory> memory(new LinuxGuestMemory(
-      link, vm.name(), std::move(fds[attach::kMemory]), std::move(*faults), std::move(*state)));
+  std::unique_ptr<LinuxGuestMemory> memory(
+      new LinuxGuestMemory(std::move(link), vm.name(), std::move(fds[attach::kMemory]),
+                           std::move(*faults), std::move(*state)));
   if (brings_versions) {
     if (const Result<> mapped = memory->map_versions(fds[attach::kVersions]); !mapped)
       return fail(mapped);
   }
-  if (!memory->huge_pages_.can_split())
+  if (!memory->huge_pages_.can_split() || !memory->holder_.works())
     return fail(Code::unreachable, "the host daemon cannot make a pipe");
   if (const Result<>& finds_pins = memory->pins_.support(); !finds_pins) {
     if (failed_with(finds_pins, Code::unreachable)) return fail(finds_pins);
@@ -125,16 +129,17 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
 }
 
 Result<> LinuxGuestMemory::map_versions(const Fd& file) {
-  Result<Mapping> mapped = map_notes(file, attach::versions_bytes(pages()));
+  Result<GuardedMapping> mapped = map_notes(file, attach::versions_bytes(pages()));
   if (!mapped) return fail(mapped);
   versions_ = std::move(*mapped);
   return {};
 }
 
-// A table that is not this guest's is emptied, so the pages that it has saved are errors. The room
-// is allocated at once, since a store to a mapping cannot report that the file system is full.
-Result<> LinuxGuestMemory::keep_versions_in(const std::string& path) {
-  if (!versions_.bytes().empty()) return {};
+// A table that is not this guest's is emptied. Unless its sum vouches for all the stored versions,
+// the pages that it has saved are then errors. The room is allocated at once, since a store to a
+// mapping cannot report that the file system is full.
+Result<> LinuxGuestMemory::keep_versions_in(const std::string& path, const SwapCache& stored) {
+  if (!versions_.is_empty()) return {};
   const auto cannot_write = [&](int error) {
     const std::string reason = fail_errno("the daemon cannot write " + path, error).error().message;
     log_wait(reason);
@@ -144,22 +149,62 @@ Result<> LinuxGuestMemory::keep_versions_in(const std::string& path) {
   if (!file) return cannot_write(errno);
   const auto end = static_cast<off_t>(attach::versions_bytes(pages()));
   uint64_t id = 0;
-  if (::pread(file.get(), &id, sizeof id, end) == sizeof id && id != 0 && id == state().table_id)
-    return map_versions(file);
+  const bool is_own =
+      ::pread(file.get(), &id, sizeof id, end) == sizeof id && id != 0 && id == state().table_id;
+  if (!is_own) {
+    std::random_device random;
+    id = std::uniform_int_distribution<uint64_t>(1)(random);
+    int error = ::ftruncate(file.get(), 0) == 0 ? ::posix_fallocate(file.get(), 0, end) : errno;
+    if (error == 0 && ::pwrite(file.get(), &id, sizeof id, end) < 0) error = errno;
+    if (error != 0) return cannot_write(error);
+  }
+  if (Result<> mapped = map_versions(file); !mapped) return mapped;
+  const auto stored_version = [&](PageNo page) { return stored.version_of(page); };
+  if (!is_own && sum_of_versions(stored_version) == state().version_sum.get(saved_flags()))
+    for_each_saved([&](PageNo page) { version(page) = stored_version(page); });
+  std::atomic_ref(state().table_id) = id;
+  // A daemon of 0.2.0 does not keep the sum.
+  state().version_sum.set(sum_of_versions([this](PageNo page) { return noted_version(page); }));
+  has_file_of_versions_ = true;
+  return {};
+}
 
-  std::random_device random;
-  id = std::uniform_int_distribution<uint64_t>(1)(random);
-  int error = ::ftruncate(file.get(), 0) == 0 ? ::posix_fallocate(file.get(), 0, end) : errno;
-  if (error == 0 && ::pwrite(file.get(), &id, sizeof id, end) < 0) error = errno;
-  if (error != 0) return cannot_write(error);
-  state().table_id = id;
-  return map_versions(file);
+void LinuxGuestMemory::for_each_saved(const std::function<void(PageNo)>& visit) const {
+  for (PageNo first = 0; first < pages(); first += 64) {
+    for (uint64_t saved = word(&Flags::saved, first); saved != 0; saved &= saved - 1) {
+      if (const PageNo page = first + std::countr_zero(saved); page < pages()) visit(page);
+    }
+  }
+}
+
+uint64_t LinuxGuestMemory::sum_of_versions(const std::function<Version(PageNo)>& version_of) const {
+  uint64_t sum = 0;
+  for_each_saved([&](PageNo page) { sum += VersionSum::term_of(page, version_of(page)); });
+  return sum;
+}
+
+// A page is saved already only if 0.1.0 has saved it.
+void LinuxGuestMemory::note_version(PageNo page, Version noted) {
+  if (VersionSum& sum = state().version_sum; has_file_of_versions_ && is_saved(page)) {
+    sum.set(sum.get(saved_flags()) - VersionSum::term_of(page, noted_version(page)) +
+            VersionSum::term_of(page, noted));
+  }
+  version(page).store(noted, std::memory_order_release);
+}
+
+// Whatever has been read from damaged notes may be zeros, and what has been written to them is
+// lost.
+Result<> LinuxGuestMemory::check_notes() {
+  if (!state_.is_damaged() && !versions_.is_damaged()) return {};
+  tell_guest_to_stop(damaged_notes().error());
+  return damaged_notes();
 }
 
 bool LinuxGuestMemory::try_release() {
   for (PageNo first = 0; first < pages(); first += 64) {
     if (word(&Flags::saved, first) != 0) return false;
   }
+  if (!check_notes()) return false;
   unprotect({0, pages()});
   attach::send_notice(link_.socket, attach::Notice{attach::Notice::Kind::released});
   return true;
@@ -174,15 +219,15 @@ void LinuxGuestMemory::set_limits(ResidentLimits limits) {
 }
 
 LinuxGuestMemory::LinuxGuestMemory(Link link, std::string name, Fd memory, Userfaultfd faults,
-                                   Mapping state)
-    : link_(link),
+                                   GuardedMapping state)
+    : link_(std::move(link)),
       name_(std::move(name)),
       memory_(std::move(memory)),
       faults_(std::move(faults)),
       state_(std::move(state)),
-      process_(open_process_of(link.socket)),
+      process_(open_process_of(link_.socket)),
       pagemap_(::openat(process_.get(), "pagemap", O_RDONLY | O_CLOEXEC)),
-      huge_pages_(memory_, faults_, this->state().collapse, process_of(link.socket)),
+      huge_pages_(memory_, faults_, this->state().collapse, process_of(link_.socket)),
       seems_small_(divide_up(pages(), kPagesPerHugePage)) {
   if (pagemap_) return;
   spdlog::warn(
@@ -238,13 +283,24 @@ Task<PageRange> LinuxGuestMemory::next_free() {
 }
 
 void LinuxGuestMemory::finish_free() {
-  attach::send_notice(link_.socket, attach::Notice{attach::Notice::Kind::freed});
+  if (check_notes()) attach::send_notice(link_.socket, attach::Notice{attach::Notice::Kind::freed});
 }
 
 std::vector<PageRange> LinuxGuestMemory::present() const {
   if (auto runs = present_by_flags()) return std::move(*runs);
-  std::vector<PageRange> runs = search_present(memory_);
-  set_may_be_present({0, pages()}, false);
+  // A search may miss a page that the kernel is moving, so each flagged hole is looked up again.
+  std::vector<PageRange> runs;
+  const auto add_flagged_below = [&](PageNo end) {
+    for (PageNo page = runs.empty() ? 0 : runs.back().end(); page < end; ++page) {
+      if ((word(&Flags::may_be_present, page) & bit_of(page)) == 0) continue;
+      is_present(page) ? runs.push_back({page, 1}) : set_may_be_present({page, 1}, false);
+    }
+  };
+  for (const PageRange run : search_present(memory_)) {
+    add_flagged_below(run.first);
+    runs.push_back(run);
+  }
+  add_flagged_below(pages());
   for (const PageRange run : runs) set_may_be_present(run, true);
   return runs;
 }
@@ -272,13 +328,9 @@ std::optional<std::vector<PageRange>> LinuxGuestMemory::present_by_flags() const
       bits &= bits + bit_of(start);  // The carry clears the lowest run.
     }
   }
-  struct stat about{};
-  ::fstat(memory_.get(), &about);
-  if (std::cmp_not_equal(about.st_blocks * S_BLKSIZE, count * kPageSize)) return std::nullopt;
+  if (std::cmp_not_equal(present_pages(), count)) return std::nullopt;
   return runs;
 }
-
-bool LinuxGuestMemory::is_present(PageNo page) const { return has_page(memory_, page); }
 
 Result<> LinuxGuestMemory::fill(PageNo first, ByteView contents, bool is_protected) {
   const PageRange pages{first, static_cast<uint32_t>(contents.size() / kPageSize)};
@@ -287,6 +339,7 @@ Result<> LinuxGuestMemory::fill(PageNo first, ByteView contents, bool is_protect
   for_each_part(pages, [this](PageRange part) {
     if (may_be_whole(range_around(part.first))) const std::scoped_lock wait(punching_);
   });
+  if (Result<> whole = check_notes(); !whole) return whole;
   announce(pages);
   return faults_.copy(first, contents, is_protected);
 }
@@ -297,6 +350,7 @@ void LinuxGuestMemory::announce(PageRange pages) {
 
 // A page that could not be discarded is not worth saving.
 bool LinuxGuestMemory::protect(PageRange pages) {
+  if (!check_notes()) return false;
   bool are_small = true;
   for_each_part(pages, [&](PageRange part) {
     are_small &= seems_small_[part.first / kPagesPerHugePage] || while_split(part.first, [] {});
@@ -327,6 +381,10 @@ Bytes LinuxGuestMemory::read(PageRange pages) const {
 // then read zeros without a fault.
 std::vector<PageNo> LinuxGuestMemory::discard(PageRange pages) {
   std::vector<PageNo> staying;
+  if (!check_notes()) {
+    for (PageNo page = pages.first; page < pages.end(); ++page) staying.push_back(page);
+    return staying;
+  }
   for_each_part(pages, [&](PageRange part) {
     if (part.count == kPagesPerHugePage) {
       const std::scoped_lock lock(punching_);
@@ -334,7 +392,7 @@ std::vector<PageNo> LinuxGuestMemory::discard(PageRange pages) {
     }
     if (while_split(part.first, [&] { punch(part); })) return;
     for (PageNo page = part.first; page < part.end(); ++page) {
-      if (!is_saved(page)) zero(page);
+      if (!is_saved(page) && check_notes()) zero(page);
       staying.push_back(page);
     }
   });
@@ -389,7 +447,7 @@ bool LinuxGuestMemory::while_split(PageNo present, const std::function<void()>& 
 bool LinuxGuestMemory::may_be_whole(PageRange range) const {
   if (range.end() > pages()) return false;
   for (PageNo page = range.first; page < range.end(); page += 64) {
-    if (word(&Flags::may_be_present, page) != UINT64_MAX) return false;
+    if (word(&Flags::may_be_present, page) != UINT64_MAX) return state_.is_damaged();
   }
   return true;
 }
@@ -413,7 +471,22 @@ bool LinuxGuestMemory::is_saved(PageNo page) const {
 }
 
 void LinuxGuestMemory::set_saved(PageNo page, bool saved) {
-  if (is_saved(page) != saved) word(&Flags::saved, page) ^= bit_of(page);
+  if (is_saved(page) == saved) return;
+  if (has_file_of_versions_)
+    state().version_sum.expect_change(page, noted_version(page), saved_flags());
+  word(&Flags::saved, page) ^= bit_of(page);
+}
+
+void LinuxGuestMemory::note_limit(uint32_t pages) {
+  state().noted_limit_plus_one = pages + 1;
+  if (std::exchange(reported_limit_, pages) != pages)
+    link_.on_limit(std::max<int64_t>(pages, present_pages()));
+}
+
+int64_t LinuxGuestMemory::present_pages() const {
+  struct stat about{};
+  ::fstat(memory_.get(), &about);
+  return about.st_blocks * S_BLKSIZE / int64_t{kPageSize};
 }
 
 std::optional<uint32_t> LinuxGuestMemory::noted_limit() const {

@@ -4,6 +4,7 @@
 //
 // State that must outlive the daemon is in two more memfds, which the guest keeps open. The guest
 // could overwrite them, so they are treated as untrusted input; the guest would harm only itself.
+// Once they are damaged, no page is installed or discarded, and the guest is stopped.
 #pragma once
 
 #include <functional>
@@ -17,9 +18,11 @@
 #include "format/common.pb.h"
 #include "host/pager/bulk_faults.h"
 #include "host/pager/fault_thread.h"
+#include "host/pager/guarded_mapping.h"
 #include "host/pager/linux_huge_pages.h"
 #include "host/pager/pager.h"
 #include "host/pager/pin_finder.h"
+#include "host/pager/version_sum.h"
 #include "io/guest_memory.h"
 #include "io/linux/watch.h"
 
@@ -31,6 +34,7 @@ class LinuxGuestMemory final : public GuestMemory {
   struct Link {
     const Fd& socket;
     Watch& watch;
+    std::function<void(int64_t)> on_limit;  // With the most pages that the guest may now hold.
   };
 
   // Checks all that the guest sent, and that its pager state is blank or belongs to this VM.
@@ -40,8 +44,8 @@ class LinuxGuestMemory final : public GuestMemory {
   ~LinuxGuestMemory() override;
 
   // Call it before paging. A guest that has brought no memfd for its versions gets this file for
-  // them, which must stay for as long as that guest may attach again.
-  Result<> keep_versions_in(const std::string& path);
+  // them. If it has been lost, it is made again from the stored versions that are the guest's.
+  Result<> keep_versions_in(const std::string& path, const SwapCache& stored);
 
   uint32_t pages() const override { return faults_.pages(); }
   void observe(Observer* observer) override;
@@ -50,7 +54,7 @@ class LinuxGuestMemory final : public GuestMemory {
   Task<PageRange> next_free() override;
   void finish_free() override;
   std::vector<PageRange> present() const override;
-  bool is_present(PageNo page) const override;
+  bool is_present(PageNo page) const override { return holder_.is_present(page); }
   void announce(PageRange pages) override;
   Result<> install(PageNo first, ByteView contents) override {
     return fill(first, contents, false);
@@ -70,13 +74,11 @@ class LinuxGuestMemory final : public GuestMemory {
   bool is_saved(PageNo page) const override;
   void set_saved(PageNo page, bool saved) override;
   Version noted_version(PageNo page) const override { return version(page).load(); }
-  void note_version(PageNo page, Version noted) override {
-    version(page).store(noted, std::memory_order_release);
-  }
+  void note_version(PageNo page, Version noted) override;
   bool has_all_versions() const override { return std::atomic_ref(state().has_all_versions) != 0; }
   void note_all_versions() override { std::atomic_ref(state().has_all_versions) = 1; }
   std::optional<uint32_t> noted_limit() const override;
-  void note_limit(uint32_t pages) override { state().noted_limit_plus_one = pages + 1; }
+  void note_limit(uint32_t pages) override;
   GuestClaim noted_claim() const override { return state().claim; }
   void note_claim(GuestClaim claim) override { state().claim = claim; }
   std::vector<bool> mapped(PageRange pages) const override;
@@ -108,6 +110,7 @@ class LinuxGuestMemory final : public GuestMemory {
     uint64_t has_all_versions;
     uint64_t table_id;  // Random. A file of versions that ends with it is this guest's.
     LinuxHugePages::Note collapse;
+    VersionSum version_sum;  // Only while the versions are in a file.
   };
 
   // Of 64 pages. A fault uses both words, so they share a cache line.
@@ -117,13 +120,20 @@ class LinuxGuestMemory final : public GuestMemory {
     uint64_t may_be_present;
   };
 
-  LinuxGuestMemory(Link link, std::string name, Fd memory, Userfaultfd faults, Mapping state);
+  LinuxGuestMemory(Link link, std::string name, Fd memory, Userfaultfd faults,
+                   GuardedMapping state);
   PagerState& state() const { return *state_.as<PagerState>(); }
   std::atomic_ref<uint64_t> word(uint64_t Flags::* flag, PageNo page) const;
   std::atomic_ref<Version> version(PageNo page) const {
     return std::atomic_ref(versions_.as<Version>()[page]);
   }
   Result<> map_versions(const Fd& file);
+  void for_each_saved(const std::function<void(PageNo)>& visit) const;
+  auto saved_flags() const {
+    return [this](PageNo page) { return page < pages() && is_saved(page); };
+  }
+  uint64_t sum_of_versions(const std::function<Version(PageNo)>& version_of) const;
+  Result<> check_notes();
   Result<> fill(PageNo first, ByteView contents, bool is_protected);
   void set_may_be_present(PageRange pages, bool value) const;
   bool may_be_whole(PageRange range) const;
@@ -131,6 +141,7 @@ class LinuxGuestMemory final : public GuestMemory {
   void punch(PageRange pages);
   void zero(PageNo page);
   std::optional<std::vector<PageRange>> present_by_flags() const;
+  int64_t present_pages() const;
   void log_wait(const std::string& reason) const;
   // Hangs up, so that the guest attaches again. stop() does only this for `no_space`.
   void make_wait(const std::string& reason);
@@ -140,12 +151,14 @@ class LinuxGuestMemory final : public GuestMemory {
   std::string name_;
   Fd memory_;
   Userfaultfd faults_;
-  Mapping state_;
-  Mapping versions_;  // Only saved pages are looked up, so a memfd stays sparse.
-  Fd process_;        // The guest's folder in /proc.
+  GuardedMapping state_;
+  GuardedMapping versions_;  // Only saved pages are looked up, so a memfd stays sparse.
+  bool has_file_of_versions_ = false;
+  Fd process_;  // The guest's folder in /proc.
   Fd pagemap_;
   BulkFaults bulk_faults_{process_};
   LinuxHugePages huge_pages_;
+  PageHolder holder_{memory_};
   // Held from finding that a range is in small pages until a hole in it keeps it so.
   std::mutex punching_;
   PinFinder pins_{memory_, punching_};
@@ -153,6 +166,7 @@ class LinuxGuestMemory final : public GuestMemory {
   ZeroedArray<std::atomic<bool>> seems_small_;
   ResidentLimits limits_;  // A copy that the guest cannot change once it is admitted.
   bool has_attached_before_ = false;
+  std::optional<uint32_t> reported_limit_;
   mutable std::atomic<bool> has_unreadable_page_ = false;
   std::atomic<bool> stopped_ = false;
   std::optional<FaultThread> fault_thread_;

@@ -1,6 +1,5 @@
 #include "host/pager/linux_huge_pages.h"
 
-#include <fcntl.h>
 #include <linux/mman.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -35,8 +34,6 @@ LinuxHugePages::LinuxHugePages(const Fd& memory, const Userfaultfd& faults, Note
       guest_(static_cast<int>(::syscall(SYS_pidfd_open, guest, 0))),
       may_have_any_(check_collapse(running_kernel().release).has_value()),
       support_(check_support()) {
-  std::array<int, 2> ends{};
-  if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) == 0) pipe_ = {Fd(ends[0]), Fd(ends[1])};
   // A daemon that had inherited this flag would take every huge page for small ones.
   ::prctl(PR_SET_THP_DISABLE, 0, 0, 0, 0);
 }
@@ -87,8 +84,8 @@ Result<> LinuxHugePages::finish_collapse() {
   return {};
 }
 
-// A collapse gives up at a page that has one more reference, which a pipe holds here. The range is
-// checked only after that, since a collapse may end at any time before.
+// A collapse gives up at a page that has one more reference. The range is checked only while that
+// is held, since a collapse may end at any time before.
 bool LinuxHugePages::while_split(PageRange range, PageNo present,
                                  const std::function<void()>& action) const {
   // Where a collapse fills holes, no mapping allows one, so every range is small. The mappings
@@ -98,12 +95,12 @@ bool LinuxHugePages::while_split(PageRange range, PageNo present,
     return true;
   }
   for (int tries = 0;; ++tries) {
-    auto offset = static_cast<loff_t>(present * kPageSize);
-    if (::splice(memory_.get(), &offset, pipe_[1].get(), nullptr, 1, 0) != 1) return false;
-    const bool is_split = is_small(range);
-    if (is_split) action();
-    char byte = 0;
-    ensure(::read(pipe_[0].get(), &byte, 1) == 1, "a pipe gives back what it holds");
+    bool is_split = false;
+    const bool was_held = holder_.while_held(present, [&] {
+      is_split = is_small(range);
+      if (is_split) action();
+    });
+    if (!was_held) return false;
     if (is_split || tries == tuning::kMaxSplitTries) return is_split;
     try_split(range);
   }

@@ -5,11 +5,11 @@
 // taken the host's lock. See journal/450.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <functional>
 
 #include "attach/userfaultfd.h"
+#include "host/pager/page_holder.h"
 
 namespace tierswap {
 
@@ -37,7 +37,7 @@ class LinuxHugePages {
   // call this, and only `action` may make a hole in the range meanwhile.
   [[nodiscard]] bool while_split(PageRange range, PageNo present,
                                  const std::function<void()>& action) const;
-  bool can_split() const { return bool{pipe_[0]}; }  // False at the limit on open files.
+  bool can_split() const { return holder_.works(); }
 
  private:
   Result<> check_support() const;
@@ -49,7 +49,7 @@ class LinuxHugePages {
   const Userfaultfd& faults_;
   std::atomic_ref<uint32_t> unregistered_;
   Fd guest_;
-  std::array<Fd, 2> pipe_;
+  PageHolder holder_{memory_};
   bool may_have_any_;  // Even if this daemon can make none.
   Result<> support_;
 };

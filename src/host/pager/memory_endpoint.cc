@@ -44,7 +44,8 @@ void fit_to_quota(LinuxGuestMemory& memory, const pb::VmSpec& vm) {
 
 // The lock file is empty unless the swap space may hold a guest's pages. So while a guest lives, a
 // non-empty file shows that the VM is memory, even if `is_memory` was lost with the host's disk.
-// It holds the guest's minimum, which the next daemon reserves until the guest attaches again.
+// It holds the guest's minimum, which the next daemon reserves until the guest attaches again, and
+// then the most pages that the guest can be holding.
 class Endpoint final : public MemoryEndpoint {
  public:
   Endpoint(LinuxLoop& loop, MemoryBackend backend, VmMode& mode,
@@ -172,6 +173,18 @@ class Endpoint final : public MemoryEndpoint {
     std::ignore = ::pwrite(lock_.get(), &pages, sizeof pages, 0);
   }
 
+  void note_limit(int64_t pages) {
+    std::ignore = ::pwrite(lock_.get(), &pages, sizeof pages, sizeof(int64_t));
+  }
+
+  // A daemon of 0.2.0 has noted none.
+  int64_t noted_limit() const {
+    const auto all = static_cast<int64_t>(backend_.space.spec().size_bytes() / kPageSize);
+    int64_t pages = all;
+    std::ignore = ::pread(lock_.get(), &pages, sizeof pages, sizeof(int64_t));
+    return std::clamp<int64_t>(pages, 0, all);
+  }
+
   // Returns the guest's new limits, if it can work within them.
   Result<ResidentLimits> check_limits(const pb::VmLimits& changes) const {
     if (guest_ == nullptr) {
@@ -220,13 +233,16 @@ class Endpoint final : public MemoryEndpoint {
     auto request = co_await receive_hello(socket, watch);
     if (!request) co_return fail(request);
     co_await rate_limit_attach();
+    while (!reservation_.is_set() &&
+           failed_with(reservation_.check(request->hello.resident_limit), Code::unreachable))
+      co_await loop_.sleep(tuning::kGuestLockPollInterval);
     if (!co_await wait_until_unattached())
       co_return fail(Code::conflict, name() + " has a guest already");
     if (const Result<> allowed = clients.check_guest(*process); !allowed) co_return allowed;
     if (const Result<> free = mode_.check_not_a_disk(); !free) co_return free;
     const bool can_be_released = request->descriptors.size() > attach::kVersions;
-    const auto memory =
-        LinuxGuestMemory::adopt({socket, watch}, std::move(*request), backend_.space.spec());
+    const LinuxGuestMemory::Link link{socket, watch, std::bind_front(&Endpoint::note_limit, this)};
+    const auto memory = LinuxGuestMemory::adopt(link, std::move(*request), backend_.space.spec());
     if (!memory) co_return fail(memory);
     const bool is_running = (*memory)->has_attached_before();
     if (is_running) fit_to_quota(**memory, backend_.space.spec());
@@ -235,12 +251,12 @@ class Endpoint final : public MemoryEndpoint {
                      is_running ? clients.pages_admitted(*process) : 0);
     if (!admitted) co_return admitted;
     if (const Result<> fits = reservation_.check(minimum_of(**memory)); !fits && !is_running)
-      co_return fits;
+      co_return fail(Code::no_space, fits.error().message);
     // Any other error would stop a guest that is attaching again.
     if (const Result<> saved = clients.set_guest(*process, (*memory)->pages()); !saved)
       co_return fail(Code::unreachable, saved.error().message);
-    if (const Result<> kept = (*memory)->keep_versions_in(attach::versions_path(path_)); !kept)
-      co_return kept;
+    const Result<> kept = (*memory)->keep_versions_in(attach::versions_path(path_), backend_.cache);
+    if (!kept) co_return kept;
 
     mode_.take_as_memory();
     releasing_.reset();
@@ -248,7 +264,6 @@ class Endpoint final : public MemoryEndpoint {
     reserve(minimum_of(**memory));
     const PageRange may_be_huge{0, (*memory)->pages_per_huge_page() ? (*memory)->pages() : 0};
     attach::send_notice(socket, attach::Notice{attach::Notice::Kind::admitted, may_be_huge});
-    const LinuxGuestMemory::Link link{socket, watch};
     if (co_await page(link, **memory, can_be_released) && (*memory)->try_release())
       spdlog::info("the guest of {} has all of its pages, and is paged no more", name());
     releasing_.emplace().spawn(release_pages());
@@ -283,7 +298,7 @@ class Endpoint final : public MemoryEndpoint {
   Task<> release_pages() {
     reservation_.note_guest_left();
     if (attach::is_locked(lock_)) {
-      const MemoryBudget::Absentee absent(backend_.budget);
+      const MemoryBudget::Absentee absent(reservation_, noted_limit());
       while (attach::is_locked(lock_)) co_await loop_.sleep(tuning::kGuestLockPollInterval);
     }
     ::unlink(attach::versions_path(path_).c_str());

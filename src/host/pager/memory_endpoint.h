@@ -33,9 +33,9 @@ class MemoryEndpoint {
   // Connections at a time, the guest's included. Further ones wait in the kernel's queue.
   static constexpr size_t kMaxConnections = 8;
   // Each connection's socket and the descriptors that it passes, the listener and the lock file,
-  // and the guest's pidfd, pipe and files in /proc with the fault thread's eventfd.
+  // and the guest's pidfd, pipes and files in /proc with the fault thread's eventfd.
   static constexpr size_t kMaxDescriptors =
-      kMaxConnections * (1 + attach::kMaxDescriptors) + 2 + tuning::kMaxFollowedThreads + 7;
+      kMaxConnections * (1 + attach::kMaxDescriptors) + 2 + tuning::kMaxFollowedThreads + 9;
 
   // Replaces a socket left at `path`, and keeps `path`.lock and `path`.versions beside it.
   static Result<std::unique_ptr<MemoryEndpoint>> open(LinuxLoop& loop, MemoryBackend backend,

@@ -18,12 +18,18 @@ So the pager protects a batch of victims, maps them, and has them moved (`host/p
 
 This closes the race, and does not narrow it: a pin may last for any time. It needs nothing of the guest, so it covers guests that earlier releases started.
 
-The daemon needs `CAP_SYS_NICE` for the move, `CAP_SYS_ADMIN` to see frames' numbers, and a kernel with NUMA. The packaged unit has both capabilities. **A daemon without them, such as an unprivileged `tierswap up`, still has the bug,** and logs so for each guest.
+The daemon needs `CAP_SYS_NICE` for the move, `CAP_SYS_ADMIN` to see frames' numbers, and a kernel with NUMA. The packaged unit has both capabilities. A daemon without them refuses to start a QEMU with paged RAM, or to page a DIMM, and says what it lacks. Its swap disks work.
+
+## What is open
+
+**Such a daemon still has the bug** for a QEMU that was running already, and for a program that speaks the memory socket itself, as the guests of `bench` do. It logs so for each. To refuse the first would freeze guests at an upgrade, and to refuse the second would end `make demo` for all but root.
 
 ## Test
 
 - `PinnedStore.OutlastsAnEviction` holds the call up between its pin and its copy. With the check off, for lack of `CAP_SYS_NICE`, it failed 10 of 10 times. `pinned_store_test` also runs it on Debian's 6.1.
 - `pinned_store_test` fills a real QEMU's RAM from another process. On 0.2.0, 1,897 of 8,192 pages were wrong, and now none is.
+
+`test_a_daemon_that_cannot_find_pins_pages_no_qemu` covers the refusal.
 
 `PinFinderTest` holds a pin on a streamed page, which fails with the check off. It also shows that evicted pages stay bound to their NUMA node.
 
@@ -52,6 +58,8 @@ Pinned pages keep their frames. `process_vm_writev` and `process_vm_readv` pin u
 |---|---|
 | `MPOL_MF_MOVE`, which needs no privilege | Tried. It passes over a page that the guest maps too, and reports success although the page is pinned |
 | `MPOL_MF_STRICT`, in place of comparing frames | Tried, and it reports a pin. But it does not say which page, and it is ignored with the default policy. Another policy would replace the guest's binding to a node |
+| Both of those, after the guest has unmapped the page | On paper. Linux 6.1 silently passes over a page that compaction is trying to move, so success proves nothing. And a stopped guest unmaps nothing |
+| The counters `nr_foll_pin_*` in `/proc/vmstat` | On paper. They are for the whole machine, and each core holds its latest changes back |
 | `F_SEAL_WRITE`, which waits for pins (`mm/memfd.c`) | On paper. It covers the whole file for good, and is refused while that is mapped for writing |
 | Hold the page in a pipe, and compare it after the punch | On paper. Nothing says when the last pin has gone |
 | Make QEMU not dumpable | On paper. Root still gets in, and a daemon of the same user could no longer read the guest's page table |

@@ -16,7 +16,17 @@ K1 silently lost stores. This costs only time, and only on a host with such a th
 
 ## The fix left to try
 
-`move_pages` drains the lists in the same way, and K1's page lists the other ways that failed. A search could be skipped for a guest that no other process can reach, if the daemon could know that.
+No system call will do. The sources of Linux 6.1 and 6.12 were searched for each test of a page's references in `mm/*.c` and `fs/*.c`. These concern a page of a memfd. They were read, and not tried.
+
+| Test | Why not |
+|---|---|
+| A move, by `mbind`, `move_pages` or `migrate_pages` | Each drains every core's lists first |
+| A collapse, or the split of a huge page | The first drains them too. The second works once, and only on a huge page |
+| Reclaim, by `MADV_PAGEOUT` | Without swap, a page stays whether or not it is pinned. With swap, a guest's RAM would reach the host's disk |
+| `F_SEAL_WRITE` | It covers the whole file for good |
+| Stealing a pipe's page | Only FUSE and virtio consoles ask for that, and the page must have left the memfd. A crash would then lose a late store |
+
+Two ways are left, and both tie the daemon to the kernel's internals. A BPF program could read a frame's count of references. Or a probe could count the calls of `process_vm_writev` that are under way, so that the search is skipped while there is none. That would miss other pins, such as [KVM's](1314-k14-guests-of-the-first-release.md).
 
 ## Test
 

@@ -40,6 +40,18 @@ class PinnedStores(unittest.TestCase):
         found = transfer("process_vm_readv", b"")
         self.assertEqual(sum(found[at:at + PAGE] != written[at:at + PAGE] for at in range(0, RAM_BYTES, PAGE)), 0, "pages have lost their stores")
 
+    @unittest.skipUnless(os.geteuid() == 0, "only root can drop a capability")
+    def test_a_daemon_that_cannot_find_pins_pages_no_qemu(self) -> None:
+        cluster = self.enterContext(Cluster(hosts=1, etcd_nodes=1))
+        host = cluster.nodes["host/0"]
+        usual = host["argv"]
+        for capability in "sys_nice", "sys_admin":
+            cluster.kill("host/0")
+            host["argv"] = ["setpriv", f"--bounding-set=-{capability}", *usual]
+            cluster.restart("host/0")
+            with IdleQemu(cluster, [EMULATOR, "-name", "web", "-m", 32]) as qemu:
+                self.assertIn(f"CAP_{capability.upper()}", qemu.refusal())
+
     def check_without(self, capability: str) -> None:
         unit_test = run("setpriv", f"--bounding-set=-{capability}", UNIT_TESTS, "--gtest_filter=PinnedStore.*", check=False)
         if "SKIPPED" in unit_test.stdout:
@@ -65,9 +77,15 @@ class PinnedStores(unittest.TestCase):
         machine.expect("Linux 6.1.")
         return machine
 
-    def test_a_pin_is_found_on_the_oldest_kernel_too(self) -> None:
+    def check_on_oldest_kernel(self, suite: str) -> None:
         machine = self.boot_oldest_kernel()
-        machine.shell("/unit_tests --gtest_brief=1 --gtest_filter='PinnedStore.*' >log 2>&1; tail -20 log; grep -q 'PASSED.* 1 test' log")
+        machine.shell(f"/unit_tests --gtest_brief=1 --gtest_filter='{suite}.*' >log 2>&1; tail -20 log; grep -q 'PASSED.* 1 test' log")
+
+    def test_a_pin_is_found_on_the_oldest_kernel_too(self) -> None:
+        self.check_on_oldest_kernel("PinnedStore")
+
+    def test_a_page_that_the_oldest_kernel_moves_is_no_hole(self) -> None:
+        self.check_on_oldest_kernel("PageHolder")
 
     @known_bug("N1595", "evictions wait for the real-time thread")
     def test_evictions_go_on_beside_a_busy_real_time_thread(self) -> None:

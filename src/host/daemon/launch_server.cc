@@ -9,6 +9,7 @@
 #include "host/daemon/tuning.h"
 #include "host/daemon/vm_sockets.h"
 #include "host/pager/hot_pages.h"
+#include "host/pager/pin_finder.h"
 #include "launch/qemu_command.h"
 
 namespace tierswap {
@@ -23,6 +24,15 @@ void leave_hot_pages(const std::string& socket, ByteView bitmap) {
 }
 
 bool has_pages(const pb::VmStatus& vm) { return vm.local_pages() + vm.pool_pages() > 0; }
+
+// A request without a name is only a check of the host.
+Result<> check_can_page(const launch::Request& request) {
+  const Result<> finds_pins = request.name.empty() ? Result<>() : PinFinder::check_support();
+  if (finds_pins) return {};
+  return fail(finds_pins.error().code,
+              "this host pages no RAM, since it could lose what a debugger writes there; " +
+                  finds_pins.error().message);
+}
 
 }  // namespace
 
@@ -76,6 +86,9 @@ Task<Result<launch::Vm>> LaunchServer::answer(const Fd& socket) {
   if (request->size_bytes > kMaxVmBytes)
     co_return fail(Code::invalid, "a guest may have 8 TiB at most");
   if (request->use == launch::Use::own_disk) co_return co_await note_own_disk(*request, *launcher);
+  if (is_ram(request->use) || request->use == launch::Use::plugged_ram) {
+    if (const Result<> safe = check_can_page(*request); !safe) co_return fail(safe);
+  }
   if (request->use == launch::Use::plugged_ram)
     co_return co_await provide_plugged_ram(*request, *launcher);
   SourceSearch source(loop_, network_, etcd_, config_.id, request->name, request->start);

@@ -22,13 +22,19 @@ bool move_to_new_frames(std::span<char> bytes) {
 PinFinder::PinFinder(const Fd& memory, std::mutex& punching)
     : memory_(memory), punching_(punching), support_(open_page_table()) {}
 
+Result<> PinFinder::check_support() {
+  const Fd no_memory;
+  std::mutex unused;
+  return PinFinder(no_memory, unused).support();
+}
+
 Result<> PinFinder::open_page_table() {
   page_table_ = Fd(::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
   if (!page_table_ && (errno == EMFILE || errno == ENFILE || errno == ENOMEM))
     return fail(Code::unreachable, "the host daemon cannot open a file");
   if (frame_at(&page_table_) != 0 && move_to_new_frames({})) return {};
   return fail(Code::invalid,
-              "run the daemon as root, with CAP_SYS_ADMIN and CAP_SYS_NICE, on a kernel with NUMA");
+              "run the daemon with CAP_SYS_ADMIN and CAP_SYS_NICE, on a kernel with NUMA");
 }
 
 uint64_t PinFinder::frame_at(const void* address) const {

@@ -22,6 +22,7 @@ class PinFinder {
 
   // If it has failed, no pin is found. `unreachable` means that a new PinFinder may succeed.
   const Result<>& support() const { return support_; }
+  static Result<> check_support();
 
   // Those of the pages that may be pinned. Both lists are in order. It waits for every core.
   std::vector<PageNo> find(std::span<const PageNo> pages) const;

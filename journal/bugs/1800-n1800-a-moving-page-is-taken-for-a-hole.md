@@ -22,7 +22,7 @@ A page that seems to be a hole is looked up again while a pipe holds a reference
 
 ## Test
 
-`PageHolder.NeverTakesAMovingPageForAHole`, which `pinned_store_test` runs on Debian's 6.1.
+`PageHolder.NeverTakesAMovingPageForAHole`, which `pinned_store_test` runs on Debian's 6.1. It is a race, which a busy machine may not hit. There, a small program's plain look-ups missed the page 3 times in 87 moves, and the second look never did.
 
 ## Cost
 

@@ -68,13 +68,14 @@ class Domain(IdleQemu):
 class BareGuest(Domain):
     """Its RAM begins at address 0, and is reached through QEMU's qtest protocol. An access raises ConnectionError if QEMU has ended."""
 
+    MACHINE = "-machine", "none", "-cpu", "qemu64,apic-id=0,apic=off"
+
     def __init__(self, cluster: Cluster, command: Sequence[object]) -> None:
         self._path = f"{tempfile.mkdtemp(dir=cluster.scratch)}/bus"
         self._socket = socket.socket(socket.AF_UNIX)
         self._answers = self._socket.makefile()
         self._is_connected = False
-        super().__init__(cluster, [*command, "-machine", "none", "-accel", "tcg", "-cpu", "qemu64,apic-id=0,apic=off",
-                                   "-qtest", f"unix:{self._path},server=on,wait=off", "-qtest-log", "none"])
+        super().__init__(cluster, [*command, *self.MACHINE, "-accel", "tcg", "-qtest", f"unix:{self._path},server=on,wait=off", "-qtest-log", "none"])
 
     def __exit__(self, *_: object) -> None:
         if self.process.poll() is None:

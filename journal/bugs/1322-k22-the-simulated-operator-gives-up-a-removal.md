@@ -8,11 +8,11 @@ In mixed seed 329856 at 4c12ab35, a host waits for pool/2 after a restore of etc
 
 ## Cause
 
-The simulator's own. `remove_again` in `lab/sim/faults/retirement_faults.cc` tries `pool rm` four times. Three were rightly refused, since the node ran and held only copies. The operator then killed the node, and the fourth try was interrupted at random. So the node was dead and not retired, and the host's wait is the documented one.
+The simulator's own. `remove_again` in `lab/sim/faults/retirement_faults.cc` tried `pool rm` four times. Three were rightly refused, since the node ran and held only copies. The operator then killed the node, and the fourth try was interrupted at random. So the node was dead and not retired, and the host's wait is the documented one.
 
 ## Fix
 
-Open. The product has no bug of its own here. Let that operator go on after an interruption: with 12 tries, the seed passes at that commit. The simulator in the tree is unchanged.
+The product has no bug of its own here. The try that follows the kill is no longer interrupted. With more tries, the seed had passed at that commit.
 
 ## Test
 

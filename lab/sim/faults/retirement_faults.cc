@@ -120,10 +120,12 @@ Task<> replace_dead_pool_node(Cluster& cluster, PoolServer& dead) {
 static Task<> remove_again(Cluster& cluster, PoolServer& server) {
   spdlog::debug("the operator removes {} again", server.name());
   const uint32_t id = std::to_underlying(server.options().id);
-  for (int tries = 1; tries <= 4; ++tries) {
-    if (co_await try_command(cluster, &Removal::remove_pool_node, id)) break;
-    if (tries == 3) server.kill();  // The command refuses a running node that has an only copy.
+  for (int tries = 0; tries < 3; ++tries) {
+    if (co_await try_command(cluster, &Removal::remove_pool_node, id)) co_return;
   }
+  server.kill();  // The command refuses a running node that has an only copy.
+  std::optional<bool> succeeded;
+  co_await run_command(cluster, &Removal::remove_pool_node, id, succeeded);
 }
 
 // As the runbook says to do after a restore of etcd.

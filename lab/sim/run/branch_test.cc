@@ -29,7 +29,11 @@ struct Restarts : Script {
   CommitCounter counter() const {
     return computer.rollback_marker.read().value_or(CommitCounter{});
   }
-  void change(PageNo page) { ASSERT_TRUE(world.run(write(page, 10s))); }
+  void change(PageNo page) {
+    const Result<> written = world.run(write(page, 10s));
+    ASSERT_TRUE(written) << written.error().message << "; the page is local: "
+                         << host.shard().location_of(vm().model.id(), page).is_local();
+  }
   // Like a memory guest's swap-out, this needs no other node.
   void change_alone(PageNo page) {
     vm().space()->record_as_memory();
@@ -388,12 +392,18 @@ TEST(CurrentDiskOnABranch, KeepsEveryPageWhateverItReaches) {
     Random& random = script.world.random();
     script.change_alone(script.local[0]);
     for (int turns = 0; turns < 40; ++turns) {
-      script.reach(static_cast<Reach>(random.below(4)));
+      const auto whom = static_cast<Reach>(random.below(4));
+      script.reach(whom);
       if (random.chance(0.5)) random.chance(0.1) ? script.host.lose_power() : script.host.kill();
       script.host.start();
       script.world.run_for(random.spread(100us, 5s));
       ASSERT_FALSE(script.computer.process.halted());
-      if (script.host.serving() && random.chance(0.5)) script.change(random.pick(script.local));
+      if (!script.host.serving() || !random.chance(0.5)) continue;
+      // A page that has moved to the pool since the set-up cannot be changed without it.
+      const auto pages = whom == Reach::pool || whom == Reach::both
+                             ? script.local
+                             : script.pages_where(&PageLocation::is_local);
+      script.change(random.pick(pages));
     }
     script.expect_no_loss();
   }

@@ -166,6 +166,11 @@ TEST_F(ForgottenStart, ItsFenceStopsTheNextOneOnceButCostsNoPage) {
   EXPECT_EQ(pages_where(&PageLocation::is_lost), lost);
 }
 
+void trust_catalog_of_two_histories(Host& host) {
+  ASSERT_TRUE(host.waiting_for().contains("has served from an old copy")) << host.waiting_for();
+  ASSERT_TRUE(host.shard().override_start(pb::TRUST_CATALOG));
+}
+
 // The old disk's own commits pass the counter of the other, so only the fence shows that it is old.
 TEST(FenceOfALaterBoot, CostsTheDiskThatWentBackWithItsMarker) {
   Script script;
@@ -196,9 +201,7 @@ TEST(FenceOfALaterBoot, CostsTheDiskThatWentBackWithItsMarker) {
   computer.etcd.cut_off = false;
   script.host.start();
   // It needs an order unless a head of the other run shows where the two have parted.
-  if (!script.host_comes_back()) {
-    ASSERT_TRUE(script.host.shard().override_start(pb::TRUST_CATALOG));
-  }
+  if (!script.host_comes_back()) trust_catalog_of_two_histories(script.host);
   script.heal_and_read();
   EXPECT_FALSE(script.pages_where(&PageLocation::is_lost).empty());
 }
@@ -231,15 +234,17 @@ void go_back_with_the_marker_and_start_alone(
   }
 
   computer.process.on_halt = [] {};
+  const auto has_written_root = std::make_shared<bool>();
+  computer.etcd.on_change = [=](const std::string& key) {
+    *has_written_root |= key == "disks/host/0";
+  };
   before_the_pool_returns(script);
   script.world.fabric.mend_all();
   script.world.run_for(20s);
   script.host.kill();
-  const bool has_reached_etcd = !std::exchange(computer.etcd.cut_off, false);
+  computer.etcd.cut_off = false;
   script.host.start();
-  if (has_reached_etcd && !script.host_comes_back()) {
-    ASSERT_TRUE(script.host.shard().override_start(pb::TRUST_CATALOG));
-  }
+  if (*has_written_root && !script.host_comes_back()) trust_catalog_of_two_histories(script.host);
   script.heal_and_read();
 }
 

@@ -2,10 +2,31 @@
 #include <gmock/gmock.h>
 
 #include "admin/removal.h"
+#include "registry/record_json.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
 namespace {
+
+// Witnesses that have all rebooted may all be on old disks, so the host needs each of them, and no
+// other node: rule 7 of lab/spec/ledger.md.
+void expect_wait_for_just_the_absent_witnesses(Script& script) {
+  const auto& [key, json] = *script.world.etcd.keys.find("disks/host/0");
+  pb::LedgerRoot root;
+  root.ParseFromString(from_json<pb::DiskRecord>(key, json)->ledger_root());
+  std::vector<PoolNodeId> absent;
+  for (const pb::Witness& witness : root.set().witnesses()) {
+    if (!script.cluster.pool()[witness.node()]->running())
+      absent.emplace_back(PoolNodeId{witness.node()});
+  }
+  ASSERT_EQ(script.host_comes_back(), absent.empty()) << script.host.waiting_for();
+  if (absent.empty()) {
+    EXPECT_TRUE(script.pages_where(&PageLocation::is_lost).empty());
+  } else {
+    EXPECT_EQ(script.host.waiting_for(),
+              node_names(absent) + " to answer or be retired, to confirm that its disk is current");
+  }
+}
 
 struct PoolRollback : testing::Test, Script {
   static Image disk_of(Node& node) { return node.computer().disk.durable(); }
@@ -77,7 +98,9 @@ TEST_F(PoolRollback, NorOneThatHasHeardItsPartnerSince) {
   world.run_for(3s);
   node(1).kill();
   replace_disk(host);
-  if (host_comes_back()) read_everything();
+  // Node 0 has rebooted, so only one witness of three can vouch for what it has.
+  EXPECT_FALSE(host_comes_back());
+  EXPECT_EQ(host.waiting_for(), "pool/1 to answer or be retired, to recover after losing its disk");
   heal_and_read();
 }
 
@@ -199,8 +222,7 @@ TEST_F(PoolRollback, AfterAPowerCutAHostNamesTheWitnessThatItWaitsFor) {
     for (Node* each : cluster.nodes()) {
       if (each != &node(0)) each->start();
     }
-    if (!host_comes_back())
-      EXPECT_TRUE(host.waiting_for().contains("pool/0")) << host.waiting_for();
+    expect_wait_for_just_the_absent_witnesses(*this);
     heal_and_read();
   }
 }
@@ -213,11 +235,7 @@ TEST(PoolRollbackOfAnySize, AfterAPowerCutAHostKeepsEveryPageThoughManyNodesAreL
     for (Node* each : script.cluster.nodes()) each->lose_power();
     for (size_t i = (size - 2) / 2; i < size; ++i) script.cluster.pool()[i]->start();
     script.host.start();
-    if (script.host_comes_back()) {
-      EXPECT_TRUE(script.pages_where(&PageLocation::is_lost).empty());
-    } else {
-      EXPECT_THAT(script.host.waiting_for(), testing::ContainsRegex("^pool/[0-2].* to answer"));
-    }
+    expect_wait_for_just_the_absent_witnesses(script);
     script.heal_and_read();
   }
 }

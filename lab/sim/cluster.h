@@ -36,6 +36,12 @@ class Cluster {
 
   // With their disks, or by leaving, whether or not repairs came in between.
   size_t pool_nodes_lost_since_healing() const;
+  bool was_etcd_restored_since_healing() const {
+    return world.etcd.restores > restores_when_healed_;
+  }
+  bool had_etcd_a_cold_start_since_healing() const {
+    return world.etcd.cold_starts > cold_starts_when_healed_;
+  }
   // Whether so many pool nodes hold what is guaranteed, beside the pages of hosts that overbook.
   bool reservations_fit(uint64_t nodes);
 
@@ -79,6 +85,8 @@ class Cluster {
 
   Time fault_free_since_ = kNever;
   Time healed_at_;
+  uint64_t restores_when_healed_ = 0;
+  uint64_t cold_starts_when_healed_ = 0;
   uint64_t revivals_when_healed_ = 0;
   std::set<const PoolServer*> gone_when_healed_;
   bool pool_may_have_lost_pages_ = false;

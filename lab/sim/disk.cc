@@ -109,6 +109,7 @@ Result<Bytes> Disk::with_misreads(Bytes data, uint64_t offset, Cache cache) {
     wrong.insert(it->first);
   }
   if (misreads_now && misreads_now()) {
+    ++reads_garbled;
     for (uint64_t sector = sector_of(offset); sector < end; sector += kSectorSize)
       wrong.insert(sector);
   }

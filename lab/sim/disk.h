@@ -80,6 +80,7 @@ class Disk final : public Nvm {
   bool syncs_fail = false;
   bool reads_fail = false;
   uint64_t reads_missed = 0;    // Reads that failed because `reads_fail` was set.
+  uint64_t reads_garbled = 0;   // By `misreads_now`.
   uint64_t misreads = 0;        // Reads that have met a misread sector.
   uint64_t partial_writes = 0;  // Writes that began or ended within a block.
   std::function<void(uint64_t offset, uint64_t length)> on_read;

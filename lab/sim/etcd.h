@@ -56,6 +56,8 @@ class EtcdClient final : public KeyValue {
   OperatorKey& operator_key() override { return operator_key_; }
 
   bool cut_off = false;
+  // While this is set, a change gets no answer, and is handed to it in place of etcd.
+  std::function<void(Callback deliver)> hold_change;
   std::function<void(const std::string& key)> on_change;  // When etcd applies one of this client's.
 
  private:

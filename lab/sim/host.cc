@@ -1,9 +1,11 @@
 #include "sim/host.h"
 
+#include "base/deferred.h"
 #include "base/rare_path.h"
 #include "format/messages.pb.h"
 #include "format/remedy.h"
 #include "format/segment.h"
+#include "host/shard/stored_index.h"
 #include "registry/registry.h"
 #include "sim/violation.h"
 
@@ -28,7 +30,8 @@ Host::Daemon::Daemon(Host& host, Machine machine)
                    host.options_.memory_budget_bytes = bytes;
                    host.budget_audit.check();
                  },
-             .on_demoted = std::bind_front(&Host::on_demoted, &host, std::ref(*this))}) {}
+             .on_demoted = std::bind_front(&Host::on_demoted, &host, std::ref(*this))},
+            std::move(host.preloaded_)) {}
 
 ShardOptions Host::options_for_this_start() const {
   ShardOptions options = options_;
@@ -43,6 +46,7 @@ Task<Result<>> Host::run_daemon() {
   const bool may_be_old = disk_went_back && !computer().rollback_marker.counter;
   for (auto& [name, tenant] : tenants) tenant.model.disk_may_be_old |= may_be_old;
   may_lack_last_moves_ |= may_be_old;
+  if (preloaded_ && !co_await preloaded_->journal.open()) preloaded_.reset();
   daemon_ = std::make_unique<Daemon>(*this, computer().machine());
   const Result<> started = co_await daemon_->shard.start();
   if (!started) co_return started;
@@ -69,6 +73,40 @@ Task<Result<>> Host::run_daemon() {
 void Host::destroy_daemon() {
   detach_tenants();
   daemon_.reset();
+  preloaded_.reset();
+}
+
+Task<Result<>> Host::reload(bool with_wrong_secret) {
+  const uint32_t predecessor = daemons_started_;
+  const Promise<Result<std::shared_ptr<StoredIndex>>> followed;
+  daemon_->scope->spawn(follow_daemon(with_wrong_secret, followed));
+  auto stored = co_await followed.future();
+  if (!serving() || daemons_started_ != predecessor) co_return fail(Code::unreachable, "it ended");
+  if (!stored) co_return fail(stored);
+  if (with_wrong_secret) violation("wrong secret: a reload with it ends the daemon of {}", name());
+  kill();
+  preloaded_ = std::move(*stored);
+  start();
+  co_return {};
+}
+
+// It answers on the world's loop, also if it ends with the daemon.
+Task<> Host::follow_daemon(bool with_wrong_secret,
+                           Promise<Result<std::shared_ptr<StoredIndex>>> followed) {
+  Result<std::shared_ptr<StoredIndex>> result;
+  const Deferred answer([&] { world_.loop.post([followed, result] { followed.set(result); }); });
+  co_await computer().process.yield();
+  ShardOptions options = options_for_this_start();
+  if (with_wrong_secret) options.secret[0] ^= 1;
+  const auto stored = std::make_shared<StoredIndex>(computer().machine(), options);
+  const Result<> caught_up = co_await stored->follow(options.secret);
+  if (!caught_up) {
+    result = fail(caught_up);
+    co_return;
+  }
+  result = stored;
+  // The daemon commits on until the signal reaches it.
+  co_await computer().process.sleep(world_.random().spread(10us, 500ms));
 }
 
 void Host::detach_tenants() {
@@ -77,6 +115,7 @@ void Host::detach_tenants() {
 }
 
 void Host::on_machine_lost() {
+  if (share_of_new_boot_ids > 0 && world_.random().chance(share_of_new_boot_ids)) ++kernel_boots;
   for (auto& [name, tenant] : tenants) tenant.forget_guest();
 }
 

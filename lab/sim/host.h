@@ -44,6 +44,10 @@ class Host final : public Node {
 
   void set_memory_cap(uint64_t bytes);  // It outlives the daemon.
 
+  // While it is serving. A successor reads the journal beside the daemon, and then either takes its
+  // place or fails and leaves it running. `unreachable`: another fault has ended both.
+  Task<Result<>> reload(bool with_wrong_secret = false);
+
   // Makes a duplicate daemon: pauses the running one and returns its computer, so that a successor
   // can start on a copy of its disk. When the old one is resumed, it overwrites and frees pages as
   // fast as it can.
@@ -55,9 +59,10 @@ class Host final : public Node {
   void on_request_while_starting(ByteView message);
 
   bool runs_on_clones = false;  // All its computers have the first one's machine id.
-  // Part of its BootId. lose_power() leaves it, so that the host serves again while the other
-  // faults of a schedule still last, and not 33 s later.
-  uint32_t kernel_boots = 0;
+  uint32_t kernel_boots = 0;    // Part of its BootId.
+  // Of its power losses. After the others, it serves again while the faults that came with that
+  // one still last, and not 33 s later.
+  double share_of_new_boot_ids = 0;
   AllowedFailures allowed_failures;
   bool may_lack_drops = false;  // etcd has lost some that only it had, since the cluster healed.
   CommitCounter began_serving_at;
@@ -85,6 +90,8 @@ class Host final : public Node {
   Task<Result<>> run_daemon() override;
   void destroy_daemon() override;
   void on_machine_lost() override;
+  Task<> follow_daemon(bool with_wrong_secret,
+                       Promise<Result<std::shared_ptr<StoredIndex>>> followed);
   void on_open(Daemon& daemon, const VmBackends& vm);
   void on_close(Daemon& daemon, SwapSpace& space);
   void on_background_change(VmId vm, PageNo page, BackgroundChange kind);
@@ -107,6 +114,7 @@ class Host final : public Node {
   std::set<VmId> removed_;
   std::vector<std::unique_ptr<Daemon>> duplicates_;
   std::unique_ptr<Daemon> daemon_;
+  std::shared_ptr<StoredIndex> preloaded_;  // By a reload, until its daemon is made.
   uint32_t daemons_started_ = 0;
 };
 

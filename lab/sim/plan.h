@@ -36,6 +36,7 @@ struct Plan {
   uint32_t fault_rounds = 1;
   Duration fault_round_time = 2s;
   Duration fault_gap = 500ms;
+  double new_boot_ids = 0;  // See Host::share_of_new_boot_ids.
 };
 
 }  // namespace tierswap::sim

@@ -156,6 +156,10 @@ static Task<> lose_disk_maybe_twice(Cluster& cluster, Node& node) {
   if (cluster.world.random().chance(0.3)) co_await lose_disk(cluster, node);
 }
 
+Damage any_damage(Random& random) {
+  return random.one_of({Damage::garbage, Damage::zeros, Damage::unreadable});
+}
+
 void wipe(Cluster& cluster, Node& node) {
   spdlog::debug("fault: {} stops, and its disk is emptied", node.name());
   node.lose_power();
@@ -179,10 +183,6 @@ namespace {
 // Recent ones are the likeliest.
 auto pick_recent(Random& random, const auto& history) {
   return *(history.end() - random.spread(1, history.size()));
-}
-
-Damage any_damage(Random& random) {
-  return random.one_of({Damage::garbage, Damage::zeros, Damage::unreadable});
 }
 
 void spoil(Cluster& cluster, Node& node, const std::set<uint64_t>& blocks) {

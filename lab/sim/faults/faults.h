@@ -16,6 +16,19 @@ Task<> jump_clock(Cluster& cluster);
 Task<> duplicate_host(Cluster& cluster);
 Task<> duplicate_pool_node(Cluster& cluster);
 
+// Reloads of a host's daemon.
+Task<> reload_host(Cluster& cluster);
+Task<> reload_onto_a_damaged_journal(Cluster& cluster);  // With no other fault beside it.
+
+// Writes that land late.
+Task<> stall_drive(Cluster& cluster);
+Task<> deliver_etcd_changes_late(Cluster& cluster);
+
+// A second fault during a host's start.
+Task<> disturb_a_start(Cluster& cluster);
+Task<> interrupt_a_catch_up(Cluster& cluster);     // With no other fault beside it.
+Task<> announce_a_restore_late(Cluster& cluster);  // Likewise.
+
 // To the network and the registry.
 Task<> cut_link(Cluster& cluster);
 Task<> split_cluster(Cluster& cluster);
@@ -44,6 +57,7 @@ Task<> roll_back_host_with_its_marker(Cluster& cluster);
 Task<> duplicate_host_beside_a_minority(Cluster& cluster);
 
 // That only make data look lost.
+Task<> misread_in_passing(Cluster& cluster);
 Task<> misread_local_records(Cluster& cluster);
 Task<> lose_power_over_misread_sectors(Cluster& cluster);
 Task<> lose_power_over_a_misread_move(Cluster& cluster);
@@ -72,8 +86,11 @@ Node& any_node(Cluster& cluster);
 // fall between a write and its sync, or between a request and its answer.
 Task<> wait_until_mid_operation(Cluster& cluster, Node& node);
 Future<> random_pause(Cluster& cluster);
+Task<bool> wait_until(Cluster& cluster, std::function<bool()> holds, Duration limit);
 // A sector of encrypted contents, which is no part of a journal.
 bool looks_random(ByteView sector);
+Damage any_damage(Random& random);
+bool only_etcd_knows_drops(Cluster& cluster, const Host& host);
 Task<> lose_disk(Cluster& cluster, Node& node);
 // Whether some evidence of every commit would survive the loss of this disk. If not, no system
 // could keep the promises, and the fault is not played.

@@ -42,6 +42,14 @@ Future<> random_pause(Cluster& cluster) {
                                                      : random.spread(300ms, 3s));
 }
 
+Task<bool> wait_until(Cluster& cluster, std::function<bool()> holds, Duration limit) {
+  for (const Time end = cluster.world.now() + limit; !holds();) {
+    if (cluster.world.now() >= end) co_return false;
+    co_await cluster.world.loop.sleep(5ms);
+  }
+  co_return true;
+}
+
 Task<> crash_node(Cluster& cluster) { return crash_and_restart(cluster, any_node(cluster)); }
 
 // All but the first fall in a recovery.

@@ -139,7 +139,7 @@ Task<> restore_etcd(Cluster& cluster) {
 }
 
 // While a host cannot reach the pool, etcd alone records its drops.
-static bool only_etcd_knows(Cluster& cluster, const Host& host) {
+bool only_etcd_knows_drops(Cluster& cluster, const Host& host) {
   const auto record = cluster.world.etcd.keys.find("disks/" + host.name());
   if (record == cluster.world.etcd.keys.end()) return false;
   pb::LedgerRoot root;
@@ -155,7 +155,7 @@ static bool only_etcd_knows(Cluster& cluster, const Host& host) {
 
 Task<> restore_etcd_beside_lost_disks(Cluster& cluster) {
   co_await wait_until_mid_operation(cluster, any_node(cluster));
-  for (Host& host : cluster.hosts) host.may_lack_drops |= only_etcd_knows(cluster, host);
+  for (Host& host : cluster.hosts) host.may_lack_drops |= only_etcd_knows_drops(cluster, host);
   rare_path<"sim: etcd goes back beside lost disks">();
   co_await restore_etcd_now(cluster);
 }

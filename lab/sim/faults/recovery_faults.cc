@@ -73,7 +73,9 @@ Task<> roll_back_host_with_its_marker(Cluster& cluster) {
     co_await world.loop.sleep(activity == Activity::work ? 300ms : 1500ms);
   }
   spdlog::debug("fault: the disk and the rollback marker of {} go back together", host.name());
+  const uint32_t boot = host.kernel_boots;
   host.lose_power();
+  host.kernel_boots = boot;
   computer.disk.restore(image);
   computer.rollback_marker.counter = marker;
   cluster.note_lost_disk(host);

@@ -27,6 +27,8 @@ class FaultSchedule {
 
   // One of the faults that take a host's disk at a chosen moment.
   void fail_idle_host_disk();
+  // One of the faults that strike during a reload or a start.
+  void disturb_idle_host();
   // A second daemon of a host reaches a minority of the pool, if that has five nodes or more.
   void duplicate_idle_host();
 

@@ -123,6 +123,32 @@ bool looks_random(ByteView sector) {
   return values.count() > 205;
 }
 
+// A few reads of any part of the drive come out wrong, often during a start. They are fewer than a
+// swap-in's retries, so none may fail.
+Task<> misread_in_passing(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  Node& node = any_node(cluster);
+  Disk& disk = node.computer().disk;
+  if (disk.misreads_now) co_return;
+  spdlog::debug("fault: a few reads of {} come out wrong", node.name());
+  disk.forgets_when_asked = random.chance(0.5);
+  disk.misreads_now = [&random, left = random.between(1, 3),
+                       share = random.one_of({0.05, 0.3, 1.0})]() mutable {
+    if (left == 0 || !random.chance(share)) return false;
+    spdlog::debug("a read comes out wrong");
+    --left;
+    return true;
+  };
+  if (random.chance(0.4)) {
+    co_await wait_until_mid_operation(cluster, node);
+    spdlog::debug("fault: {} is killed", node.name());
+    node.kill();
+    node.start();
+  }
+  co_await cluster.world.loop.sleep(3s);
+  disk.misreads_now = nullptr;
+}
+
 Task<> misread_local_records(Cluster& cluster) {
   Host& host = cluster.world.random().pick(cluster.hosts);
   if (host.serving()) co_await misread(cluster, {&host}, sectors_of_local_records(cluster, host));

@@ -69,7 +69,8 @@ void Simulation::run(bool always_mixes) {
   // These need a healthy cluster, and no other fault beside them.
   for (const auto isolated_fault :
        {&FaultSchedule::lose_disks_in_turn, &FaultSchedule::roll_back_into_etcd_outage,
-        &FaultSchedule::duplicate_idle_host, &FaultSchedule::fail_idle_host_disk}) {
+        &FaultSchedule::duplicate_idle_host, &FaultSchedule::fail_idle_host_disk,
+        &FaultSchedule::disturb_idle_host}) {
     if (!world.random().chance(0.15)) continue;
     fill();
     note_pages_settled_in_pool();

@@ -85,7 +85,9 @@ class PlantedBugs(unittest.TestCase):
             if script := BUGS[name].get("caught_by"):
                 done = run(build(BUGS[name], Path(folder), "unit_tests"), f"--gtest_filter={script}", check=False)
                 self.assertNotEqual(done.returncode, 0)
-                return self.assertRegex(done.stdout + done.stderr, expected)
+                self.assertRegex(done.stdout + done.stderr, expected)
+                if not (expected := BUGS[name].get("seed_complains")):
+                    return
             for seed, complaint in complaints(build(BUGS[name], Path(folder), "tierswap-lab")):
                 if re.search(expected, complaint):
                     print(f"{name}: seed {seed}: {complaint}")

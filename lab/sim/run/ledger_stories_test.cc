@@ -3,6 +3,7 @@
 // `--gtest_random_seed=N` plays the Nth batch of further stories.
 #include "format/remedy.h"
 #include "registry/record_json.h"
+#include "sim/run/restore_orders.h"
 #include "sim/run/test_story.h"
 
 namespace tierswap::sim {
@@ -149,16 +150,30 @@ class RandomStory : public Story {
     for (HostActor& host : hosts) read_all(host);
   }
 
-  // The operator knows which disk is current, and trusts no catalog.
+  CausesForOrders causes_for_orders() const {
+    const bool has_lost_two = harmed_.size() + drained_ >= 2;
+    return {.etcd_was_restored = world.etcd.restores > 0,
+            .etcd_may_be_old =
+                !is_disk_current_ && (world.etcd.is_external || world.etcd.cold_starts > 0),
+            .two_pool_nodes_were_lost = has_lost_two,
+            .catalog_may_be_lost = !is_disk_current_ && has_lost_two,
+            .another_copy_has_run = !is_disk_current_ && host_disks_put_in_ >= 2};
+  }
+
+  // The operator helps only where the faults call for it, and knows which disk is current. A
+  // catalog is given up only if they can have destroyed a later one, or etcd's list of drops.
   void give_a_safe_order() {
     if (!host_->runs()) return;
     const pb::ShardStatus status = host_->daemon->status();
     spdlog::debug("story: it waits for {}{}", status.waiting_for(), status.roll_call_waits_for());
-    if (cost_of(status, pb::DISCARD_PAGES)) {
-      for (Page& page : pages) page.may_be_lost = true;
-      std::ignore = host_->daemon->override_start(pb::DISCARD_PAGES);
-    } else if (!(status.waiting_for() + status.roll_call_waits_for()).contains("an operator")) {
+    const CausesForOrders causes = causes_for_orders();
+    if (!may_need_order(causes, status.waiting_for()) &&
+        !may_need_order(causes, status.roll_call_waits_for()))
       return;
+    if (cost_of(status, pb::DISCARD_PAGES)) {
+      const bool discards = causes.etcd_was_restored || harmed_.size() >= 2;
+      for (Page& page : pages) page.may_be_lost |= discards;
+      std::ignore = host_->daemon->override_start(discards ? pb::DISCARD_PAGES : pb::TRUST_CATALOG);
     } else if (is_disk_current_) {
       std::ignore = host_->daemon->override_start(pb::TRUST_DISK);
     } else {
@@ -182,6 +197,7 @@ class RandomStory : public Story {
     host_->computer.disk.restore(std::move(image));
     note_other_host_disk();
     is_disk_current_ = false;
+    ++host_disks_put_in_;
   }
   void change_host_disk() {
     std::vector<Image>& copies = hosts[0].copies;
@@ -264,6 +280,7 @@ class RandomStory : public Story {
     if (!has_left()) return;
     spdlog::debug("story: it has left");
     node.is_gone = true;
+    ++drained_;
     is_draining_ = false;
     backups_ = {world.etcd.keys};
   }
@@ -339,6 +356,8 @@ class RandomStory : public Story {
   std::set<PoolNodeId> ignorant_;  // They may lack this act's changes.
   std::vector<Etcd::Keys> backups_;
   uint32_t next_node_ = pool.size();
+  size_t drained_ = 0;
+  size_t host_disks_put_in_ = 0;
   bool is_disk_current_ = true;
   bool is_draining_ = false;
 };

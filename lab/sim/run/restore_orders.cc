@@ -19,25 +19,36 @@ void decide_on_disk(Cluster& cluster, Host& host) {
   host.start();
 }
 
-// If the faults cannot have caused the wait, nobody helps the host, and the run fails.
-bool may_need_order(Cluster& cluster, const Host& host, const std::string& awaited) {
-  if (awaited.ends_with("other last writes"))
-    return host.may_have_unrecorded_first_change && !host.earlier_copy_that_ran();
-  if (awaited.contains("could confirm its disk") || awaited.contains("two of its witnesses"))
-    return cluster.pool_nodes_lost_since_healing() >= 2;
-  if (awaited.contains("lost with the disks"))
-    return cluster.pool_nodes_lost_since_healing() + cluster.etcd_may_go_back >= 3;
-  if (awaited.contains("only etcd shows"))
-    return cluster.world.etcd.is_external || cluster.world.etcd.cold_starts > 0;
-  return awaited.contains("etcd was restored");
+CausesForOrders causes_for(const Cluster& cluster, const Host& host) {
+  const Etcd& etcd = cluster.world.etcd;
+  const size_t lost = cluster.pool_nodes_lost_since_healing();
+  // Of an earlier restore. That a host which has joined since owes one too is N1860.
+  const bool may_predate_roll_call = host.disk_went_back || host.id() >= cluster.plan.hosts;
+  return {.etcd_was_restored = cluster.was_etcd_restored_since_healing() ||
+                               (may_predate_roll_call && etcd.restores > 0),
+          .etcd_may_be_old = etcd.is_external || cluster.had_etcd_a_cold_start_since_healing(),
+          .two_pool_nodes_were_lost = lost >= 2,
+          .catalog_may_be_lost = lost + cluster.etcd_may_go_back >= 3,
+          .another_copy_has_run =
+              host.may_have_unrecorded_first_change && !host.earlier_copy_that_ran()};
 }
 
 }  // namespace
 
+bool may_need_order(const CausesForOrders& causes, const std::string& awaited) {
+  if (!awaited.starts_with("an operator")) return false;
+  if (awaited.ends_with("other last writes")) return causes.another_copy_has_run;
+  if (awaited.contains("could confirm its disk") || awaited.contains("two of its witnesses"))
+    return causes.two_pool_nodes_were_lost;
+  if (awaited.contains("lost with the disks")) return causes.catalog_may_be_lost;
+  if (awaited.contains("only etcd shows")) return causes.etcd_may_be_old;
+  return awaited.contains("etcd was restored") && causes.etcd_was_restored;
+}
+
 void give_orders_after_restore(Cluster& cluster) {
   for (Host& host : cluster.hosts) {
     const std::string awaited = host.waiting_for();
-    if (!awaited.starts_with("an operator") || !may_need_order(cluster, host, awaited)) continue;
+    if (!may_need_order(causes_for(cluster, host), awaited)) continue;
     spdlog::debug("an operator decides for {}, which waits for {}", host.name(), awaited);
     if (host.remedy() == pb::TRUST_DISK) {
       decide_on_disk(cluster, host);

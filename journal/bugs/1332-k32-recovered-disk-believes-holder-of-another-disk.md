@@ -10,10 +10,16 @@ A hypervisor filled a swap disk, and its host recovered onto an empty disk. Root
 
 A recovery records an unknown user. `VmMode` then skips `DiskClients::reserve_for`, and believes the holder in the runtime folder, beside whichever disk that was recorded. This is what was left of [N820](820-n820-a-neighbours-claim-outlives-an-empty-disk.md).
 
-## Open
+## Fix
 
-The fix left to try: note in the runtime folder beside which disk a holder was admitted, and let a recovery copy a holder that it finds there into the journal.
+The runtime folder is asked only until a client connects. That client journals the folder's holder, or root if it names none. So no page reaches the host's disk, by a write or a promotion, while its user is unknown.
+
+A start that forgets a holder now also rewrites the folder's list. Before, a later recovery could have believed that holder again. That was read, and not run.
 
 ## Test
 
-`ForgottenHolder.test_a_recovered_disk_believes_no_holder_of_another_disk` in `tests/security/forgotten_holder_test.py` is expected to fail. It passes with its trigger left out.
+`ForgottenHolder.test_a_recovered_disk_believes_no_holder_of_another_disk` in `tests/security/forgotten_holder_test.py` failed before the fix.
+
+## Cost
+
+None. A disk that 0.2.0 recovered is protected from its first client after the upgrade on.

@@ -3,7 +3,6 @@
 import shutil
 import unittest
 
-from tests.harness.known_bugs import known_bug
 from tests.harness.nbd_client import PAGE, NbdClient
 from tests.harness.processes import run
 from tests.security.neighbour_test import OTHER, OWNER, SECRET, OtherUsersTest, fill_disk, is_admitted, open_disk, write_secret
@@ -21,7 +20,6 @@ class ForgottenHolder(OtherUsersTest):
         self.assertEqual(self.ask(self.hypervisor, open_disk, self.uri, b"hypervisor:"), bytes(PAGE))
         self.assertEqual(self.ask(self.hypervisor, write_secret), 0)
 
-    @known_bug("K32", "another user read the page")
     def test_a_recovered_disk_believes_no_holder_of_another_disk(self) -> None:
         cluster, aside = self.cluster, self.cluster.scratch / "aside"
         self.uri = cluster.add_vm("large", size=LARGE_PAGES * PAGE)
@@ -36,7 +34,6 @@ class ForgottenHolder(OtherUsersTest):
         cluster.crash(HOST, lambda name: cluster.roll_back(name, aside))
         self.assertFalse(self.ask(self.other, open_disk, self.uri, b"hypervisor:") == SECRET, "another user read the page")
 
-    @known_bug("K33", "a neighbour read a running guest's page")
     def test_a_daemon_in_another_pid_namespace_keeps_neighbours_out(self) -> None:
         if run("unshare", "--pid", "--fork", "true", check=False).returncode:
             self.skipTest("needs a PID namespace")

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <csignal>
@@ -47,6 +48,15 @@ std::optional<ClientProcess> ClientProcess::of(const Fd& socket) {
   return ClientProcess{peer.pid, *started, peer.uid};
 }
 
+uint64_t ClientProcess::own_namespace() {
+  static const uint64_t inode = [] {
+    struct stat about{};
+    ::stat("/proc/self/ns/pid", &about);
+    return about.st_ino;
+  }();
+  return inode;
+}
+
 bool ClientProcess::is_privileged() const { return user == 0 || user == ::geteuid(); }
 
 bool ClientProcess::may_be_alive() const {
@@ -56,6 +66,8 @@ bool ClientProcess::may_be_alive() const {
 }
 
 bool ClientProcess::is_same(const ClientProcess& other) const {
+  if (id > 0 && numbered_in != other.numbered_in)
+    return started != 0 && started == other.started && user == other.user;
   return id == other.id &&
          (is_visible() ? may_be_equal(started, other.started) : user == other.user);
 }
@@ -72,7 +84,7 @@ bool ClientProcess::has_incoming_guest() const {
 Result<> ClientProcess::kill() const {
   const Fd process(static_cast<int>(::syscall(SYS_pidfd_open, id, 0)));
   if (!may_be_alive()) return {};
-  if (started == 0 || start_of(id) != started)
+  if (!is_visible() || started == 0 || start_of(id) != started)
     return fail(Code::not_found, "/proc does not show " + name());
   if (::syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0) == 0) return {};
   return fail_errno("cannot kill " + name());

@@ -14,13 +14,15 @@ struct ClientProcess {
   // Call it as soon as the connection is accepted, before the process id can be given out again.
   // Empty if the process has exited.
   static std::optional<ClientProcess> of(const Fd& socket);
+  static uint64_t own_namespace();  // The inode of the caller's PID namespace.
 
-  bool is_visible() const { return id > 0; }
+  bool is_visible() const { return id > 0 && numbered_in == own_namespace(); }
   // Root and the daemon's own user, who could read the daemon's memory anyway.
   bool is_privileged() const;
   // In doubt it is alive, since a VM that merely seems to be in use is the safe mistake.
   bool may_be_alive() const;
-  // Processes that are not visible can be told apart only by their users.
+  // Processes without an id can be told apart only by their users, and those whose ids are of two
+  // namespaces by their users and starts.
   bool is_same(const ClientProcess& other) const;
   // Whether it is a QEMU whose guest comes from a migration. False if /proc does not say.
   bool has_incoming_guest() const;
@@ -31,6 +33,8 @@ struct ClientProcess {
   pid_t id = 0;          // Zero if the daemon's PID namespace does not show it.
   uint64_t started = 0;  // In ticks since the machine booted. Zero if /proc does not say.
   uid_t user = 0;
+  uint64_t numbered_in =
+      own_namespace();  // That of the daemon which saw it. `id` holds only there.
 };
 
 }  // namespace tierswap

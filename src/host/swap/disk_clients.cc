@@ -15,21 +15,15 @@
 namespace tierswap {
 namespace {
 
-// The fourth word of each line of the file. In a guest's line its size may follow.
+// The fourth word of each line of the file.
 constexpr char kClient = 'c';
 constexpr char kHypervisor = 'h';
 constexpr char kGuest = 'g';
 
 // No line lies in two pages, so a write that is cut short leaves only whole lines.
-std::string line_for(const ClientProcess& process, char kind) {
-  return fmt::format("{:20} {:20} {:19} {}\n", process.id, process.started, process.user, kind);
-}
-
-// Twice as long as the others. It comes first or second, so it lies in one page too.
-std::string line_for_guest(const ClientProcess& process, uint32_t pages) {
-  std::string line = line_for(process, kGuest);
-  line.back() = ' ';
-  return line + fmt::format("{:63}\n", pages);
+std::string line_for(const ClientProcess& process, char kind, uint32_t pages = 0) {
+  return fmt::format("{:7} {:20} {:10} {} {:10} {:10}\n", process.id, process.started, process.user,
+                     kind, pages, process.numbered_in);
 }
 
 // It can neither ask for more nor be sent more, although its session may not have noticed yet.
@@ -67,11 +61,13 @@ Result<> DiskClients::load(const std::filesystem::path& file) {
     ClientProcess process;
     char kind = kClient;
     if (!(words >> process.id)) continue;
-    words >> process.started >> process.user >> kind;
+    uint32_t pages = 0;
+    // The lines of releases up to 0.2.0 end sooner.
+    words >> process.started >> process.user >> kind >> pages >> process.numbered_in;
     if (kind == kHypervisor) hypervisor_ = process;
     if (kind == kGuest) {
       guest_ = process;
-      words >> guest_pages_;
+      guest_pages_ = pages;
     }
     if (kind == kClient && process.may_be_alive()) expected_.push_back(process);
   }
@@ -86,10 +82,11 @@ Result<> DiskClients::remember_in(const std::filesystem::path& file) {
   return save();
 }
 
-void DiskClients::reserve_for(uid_t user) {
-  if (!hypervisor_ || hypervisor_->is_privileged() || hypervisor_->user == user) return;
+Result<> DiskClients::reserve_for(uid_t user) {
+  if (!hypervisor_ || hypervisor_->is_privileged() || hypervisor_->user == user) return {};
   hypervisor_.reset();
   last_user_ = user;
+  return save();
 }
 
 std::vector<ClientProcess> DiskClients::users() const {
@@ -200,7 +197,7 @@ Result<> DiskClients::save() {
   if (!file_) return {};
   std::string text;
   if (hypervisor_) text += line_for(*hypervisor_, kHypervisor);
-  if (guest_) text += line_for_guest(*guest_, guest_pages_);
+  if (guest_) text += line_for(*guest_, kGuest, guest_pages_);
   std::set<std::string> clients;
   for (const ClientProcess& process : expected_) clients.insert(line_for(process, kClient));
   for (const Connection* each : connected_) clients.insert(line_for(each->process, kClient));

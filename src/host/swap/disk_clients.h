@@ -54,7 +54,7 @@ class DiskClients {
   // The user of the last hypervisor, whose pages the disk may still have.
   std::optional<uid_t> last_user() const { return last_user_; }
   // Forgets a hypervisor that would have been refused a disk with this user's pages.
-  void reserve_for(uid_t user);
+  Result<> reserve_for(uid_t user);
   bool has_hypervisor_exited() const { return last_user_ && !holder(); }
 
   // The same for a memory guest.

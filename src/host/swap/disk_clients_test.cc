@@ -47,5 +47,18 @@ TEST(DiskClients, TheNextDaemonKnowsTheSizeOfTheGuestAndOfNoOtherProcess) {
   EXPECT_EQ(next.pages_admitted({.id = 101, .started = 6}), 0);
 }
 
+TEST(DiskClients, AnIdOfAnotherNamespaceIsNeverLookedUp) {
+  const ScratchFolder folder;
+  const ClientProcess guest{.id = kExited, .started = 5, .user = ::geteuid() + 1, .numbered_in = 1};
+  DiskClients first;
+  ASSERT_TRUE(first.remember_in(folder / "clients"));
+  ASSERT_TRUE(first.set_guest(guest, 1));
+
+  DiskClients next;
+  ASSERT_TRUE(next.load(folder / "clients"));
+  EXPECT_FALSE(next.check_guest({.id = guest.id, .started = 6, .user = guest.user}));
+  EXPECT_TRUE(next.check_guest({.id = 100, .started = guest.started, .user = guest.user}));
+}
+
 }  // namespace
 }  // namespace tierswap

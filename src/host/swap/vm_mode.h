@@ -18,7 +18,11 @@ inline bool is_transient(const pb::VmSpec& vm) { return vm.name().contains(kTran
 
 class VmMode {
  public:
-  explicit VmMode(SwapSpace& space) : space_(space), disk_clients_(space.holder_user()) {}
+  // A user that a recovery has lost is the one that the socket folder names, or else root. The
+  // first client journals that, so the folder is never asked about pages that arrive from then on.
+  explicit VmMode(SwapSpace& space)
+      : space_(space),
+        disk_clients_(space.holder_user() == kUnknownUser ? 0 : space.holder_user()) {}
 
   bool is_memory() const { return taken_ || space_.spec().is_memory(); }
 
@@ -27,10 +31,10 @@ class VmMode {
   // The journal knows best whose pages the disk has, since `file` may tell of a time in which the
   // host ran on another disk.
   Result<> remember_clients_in(const std::filesystem::path& file) {
-    const Result<> remembered = disk_clients_.remember_in(file);
+    if (Result<> remembered = disk_clients_.remember_in(file); !remembered) return remembered;
     const std::optional<uint32_t> user = space_.holder_user();
-    if (user && user != kUnknownUser && space_.has_pages()) disk_clients_.reserve_for(*user);
-    return remembered;
+    if (!user || user == kUnknownUser || !space_.has_pages()) return {};
+    return disk_clients_.reserve_for(*user);
   }
 
   // Whether a process may open the disk.

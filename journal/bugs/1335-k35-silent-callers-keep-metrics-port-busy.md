@@ -10,10 +10,14 @@ With 128 connections that sent nothing, a host's metrics port did not answer a s
 
 The port serves sixteen callers at once, gives each 5 s, and accepts no other meanwhile.
 
-## Open
+## Fix
 
-The fix left to try: at the limit, end the oldest connection that has yet to send its request, as the other ports do.
+A seventeenth caller that has yet to ask ends the oldest, as on the other ports. Only answers under way count towards the limit that delays new callers.
 
 ## Test
 
-`ReachablePorts.test_metrics_are_served_beside_silent_callers` in `tests/daemons/reachable_ports_test.py` is expected to fail. It passes with its trigger left out.
+`ReachablePorts.test_metrics_are_served_beside_silent_callers` in `tests/daemons/reachable_ports_test.py` failed before the fix.
+
+## Cost
+
+A scraper is dropped if sixteen silent callers connect between its own connection and its request.

@@ -61,10 +61,10 @@ class BeastMetricsServer final : public MetricsServer {
   Task<> accept_loop() {
     for (;;) {
       const auto exchange = std::make_shared<Exchange>(boost::beast::tcp_stream(loop_.context()));
-      if (tasks_.size() <= tuning::kMaxMetricsConnections &&
-          co_await succeeds(exchange, [&](auto then) {
-            acceptor_.async_accept(exchange->stream.socket(), then);
-          })) {
+      if (answers_ < tuning::kMaxMetricsAnswers &&
+          co_await succeeds(
+              exchange,
+              [&](auto then) { acceptor_.async_accept(exchange->stream.socket(), then); })) {
         tasks_.spawn(serve(exchange));
       } else {
         co_await loop_.sleep(tuning::kMetricsAcceptRetryDelay);
@@ -74,21 +74,30 @@ class BeastMetricsServer final : public MetricsServer {
 
   Task<> serve(std::shared_ptr<Exchange> exchange) {
     exchange->stream.expires_after(tuning::kMetricsRequestTimeout);
-    if (!co_await succeeds(exchange, [&](auto then) {
-          http::async_read(exchange->stream, exchange->buffer, exchange->request, then);
-        })) {
-      co_return;
+    if (silent_.size() == tuning::kMaxSilentMetricsCallers) {
+      silent_.front()->stream.close();
+      silent_.pop_front();
     }
+    silent_.push_back(exchange);
+    const bool has_asked = co_await succeeds(exchange, [&](auto then) {
+      http::async_read(exchange->stream, exchange->buffer, exchange->request, then);
+    });
+    silent_.remove(exchange);
+    if (!has_asked) co_return;
+    ++answers_;
     HealthReport report = co_await reporter_();
     exchange->response = respond(exchange->request.target(), std::move(report));
     co_await succeeds(exchange, [&](auto then) {
       http::async_write(exchange->stream, exchange->response, then);
     });
+    --answers_;
   }
 
   LinuxLoop& loop_;
   tcp::acceptor acceptor_;
   Reporter reporter_;
+  std::list<std::shared_ptr<Exchange>> silent_;  // Those that have yet to ask, the oldest first.
+  size_t answers_ = 0;                           // That are being made or sent.
   Scope tasks_;
 };
 

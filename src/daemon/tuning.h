@@ -21,10 +21,11 @@ constexpr Duration kOwnNamePollInterval = 2ms;
 constexpr Duration kPortRetryInterval = 500ms;
 
 // The metrics port asks for no certificate, so these bound what a stranger can hold open on it.
-constexpr size_t kMaxMetricsConnections = 16;
+constexpr size_t kMaxMetricsAnswers = 16;        // No caller is accepted beside so many.
+constexpr size_t kMaxSilentMetricsCallers = 16;  // Beyond this the oldest is dropped.
 constexpr size_t kMaxMetricsRequestBytes = 16 * kKiB;
 constexpr Duration kMetricsRequestTimeout = 5s;
-constexpr Duration kMetricsAcceptRetryDelay = 100ms;  // At that limit, or after a failed accept.
+constexpr Duration kMetricsAcceptRetryDelay = 100ms;  // Beside those answers, or after a failure.
 
 // How long a line of the log waits for a reader that lags. Once one is dropped, none waits until
 // the reader has moved again.

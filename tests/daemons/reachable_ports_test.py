@@ -18,7 +18,6 @@ ADDRESS = "192.0.2.1"  # The machine's own, in a network namespace.
 
 
 class ReachablePorts(unittest.TestCase):
-    @known_bug("K35", "silent callers keep a scrape waiting")
     def test_metrics_are_served_beside_silent_callers(self) -> None:
         """Each sixteen of them hold the port for 5 s."""
         address = self.enterContext(Cluster(etcd_nodes=1)).nodes["host/0"]["metrics"]

@@ -12,8 +12,12 @@ The proxy allows 16 answers at a time for each node's name, whichever key asks. 
 
 ## Fix
 
-Open. None was tried. Count answers for each certificate, or close a revoked key's connections at once.
+The proxy keeps its accounts for each key. A renewed certificate has the same key, so it gains nothing, and the key that replaces a revoked one starts afresh.
 
 ## Test
 
-`unread_answers_test.UnreadAnswers` is expected to fail. It failed in each of three runs, and passed when the answers were read.
+`unread_answers_test.UnreadAnswers` failed before the fix.
+
+## Cost
+
+Each new connection compares its key with those seen so far, one for each node.

@@ -14,6 +14,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
+#include <list>
 #include <map>
 
 #include "base/address.h"
@@ -40,9 +41,10 @@ using ClientStream = asio::ssl::stream<beast::tcp_stream>;
 using ServerStream = beast::basic_stream<asio::local::stream_protocol>;
 using Response = http::response<http::string_body>;
 
-// What one caller that is not trusted takes, over all its connections.
+// What one key that is not trusted takes, over all its connections.
 struct Load {
-  std::map<uint64_t, ClientStream*> connections;  // The oldest first.
+  Certificate caller;
+  std::map<uint64_t, ClientStream*> connections{};  // The oldest first.
   Time paid_at{};      // When its requests so far will have been within its share.
   size_t answers = 0;  // That are being fetched or sent.
 
@@ -63,7 +65,14 @@ struct ProxyState {
   ProxyRules rules;
   std::map<uint64_t, ClientStream*> handshakes{};  // The oldest first.
   uint64_t callers = 0;
-  std::map<std::string, Load> loads{};  // Never erased: there is one for each certificate.
+  std::list<Load> loads{};  // Never erased.
+
+  // A renewed certificate has the same key. One that replaces a revoked key starts afresh.
+  Load& load_of(const Certificate& caller) {
+    const auto found = std::ranges::find_if(
+        loads, [&](const Load& load) { return load.caller.has_key_of(caller); });
+    return found != loads.end() ? *found : loads.emplace_back(caller);
+  }
 };
 
 // gRPC clients, such as etcdctl, require HTTP/2 to be negotiated. That works only for trusted
@@ -90,8 +99,7 @@ awaitable<Response> forward_request(ServerStream& server, std::string path, std:
   co_return Response{parser.get().result(), 11, std::move(parser.get().body())};
 }
 
-// A request that waits has cost nothing yet. So no debt piles up, which would outlast the key's
-// revocation and keep the rightful node out. Returns whether its turn has come.
+// A request that waits has cost nothing yet. Returns whether its turn has come.
 awaitable<bool> await_turn(const Load& load, ClientStream& client) {
   const Time deadline = std::chrono::steady_clock::now() + tuning::kProxyIoTimeout;
   while (!load.has_turn()) {
@@ -160,7 +168,10 @@ awaitable<void> serve(std::shared_ptr<ProxyState> state, tcp::socket socket) {
   if (!caller) co_return;
 
   const ProxyRules& rules = state->rules;
-  Load* load = rules.trusts(*caller) ? nullptr : &state->loads[*caller];
+  Load* load =
+      rules.trusts(*caller)
+          ? nullptr
+          : &state->load_of(Certificate(SSL_get0_peer_certificate(client.native_handle())));
   const uint64_t id = ++state->callers;
   if (load) {
     if (load->connections.size() == tuning::kProxyMaxConnectionsPerCaller)
@@ -213,7 +224,7 @@ class BeastProxy final : public HttpsProxy {
   }
 
   void hang_up_on_untrusted() override {
-    for (const auto& [caller, load] : state_->loads) {
+    for (const Load& load : state_->loads) {
       for (const auto& [id, client] : load.connections) client->next_layer().close();
     }
   }

@@ -5,7 +5,6 @@ import time
 import unittest
 from contextlib import closing, suppress
 
-from tests.harness.known_bugs import known_bug
 from tests.harness.processes import wait_until
 from tests.security.stolen_key_test import FloodTest, encoded
 from tests.vms.api_test import connect
@@ -19,7 +18,6 @@ class UnreadAnswers(FloodTest):
             return self.create(self.connect(), "owned/host/1/new", "1")[0] == 200
         return False
 
-    @known_bug("K38", "the new key waits until the thief's answers time out")
     def test_they_do_not_outlast_the_revocation(self) -> None:
         """Each answer is larger than the sockets' buffers."""
         with closing(connect(self.cluster, "etcd/0", self.cluster.dir / "keys/admin")) as line:

@@ -63,6 +63,7 @@ class StoppedGuestTest(TwoVms):
     def test_each_way_of_copying_it_leaves_its_resident_pages(self) -> None:
         source = self.start_filled(230)
         self.assertGreater(self.cluster.vm("source")["pool_bytes"], 0)
+        self.cluster.crash("host/0")  # That ends the evictions which the filling has started.
         before = resident_pages(source.pid())
         source.monitor("migrate", uri="exec:cat >/dev/null")
         finish_migration(source)
@@ -72,6 +73,7 @@ class StoppedGuestTest(TwoVms):
         self.assertTrue(self.contents in (self.cluster.scratch / "dump").read_bytes())
         self.expect_contents(source)  # QEMU's main thread does this, as it writes a snapshot.
         self.assertLess(len(before - resident_pages(source.pid())), len(before) // 10)
+        wait_until(lambda: len(resident_pages(source.pid()) - before) < len(before) // 20, "the copied pages to leave")
 
     def test_untouched_pages_take_no_memory_on_either_side(self) -> None:
         source, target = self.start_filled(32), self.start("target", "-incoming", self.uri)

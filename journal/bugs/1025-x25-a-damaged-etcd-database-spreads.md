@@ -14,13 +14,15 @@ bbolt has no checksums on its data, and nothing else checked it.
 
 A member keeps a checksum of its keys, and checks what is newer than that against its log; see [entry 1570](../1570-checking-an-etcd-database.md). It does so at each start, on each copy before it installs it, and periodically while it runs. A running member also compares its keys with the others', and stops if a majority agrees against it. A copy from a quorum is compared in the same way.
 
+Between two checks, the proxy answers a host or pool node only once a second member holds the same under those keys at that revision. For a swap it compares what the swap has left. It asks one more member every 100 ms, so a silent one costs that once.
+
 ## Test
 
-`damaged_disk_test.OneOfThree` damages a stopped member, a running one, and one whose damage only the others can see. Each of those tests fails on 0.2.0. `EtcdDisk.NoBadBitInTheDatabaseChangesItsKeysUnnoticed` flips a bit of each byte of a database that etcd wrote. The tester's script passes with and without a pool.
+`damaged_disk_test.OneOfThree` damages a stopped member, a running one, and one whose damage only the others can see. Each of those tests fails on 0.2.0. `EtcdDisk.NoBadBitInTheDatabaseChangesItsKeysUnnoticed` flips a bit of each byte of a database that etcd wrote. The tester's script passes with and without a pool. `Scrub.test_a_database_that_goes_bad_between_two_checks_misleads_no_node` fails without the second member's word.
 
 ## Cost
 
-See [entry 1570](../1570-checking-an-etcd-database.md) for the figures. A database that goes bad in service can answer from the damage until the next check, 10 to 60 s later. If the only two running members differ and neither can fault its own disk, the third waits.
+See [entry 1570](../1570-checking-an-etcd-database.md) for the figures. Each read of a node costs etcd one more read and a round trip between members, and each swap two. A node needs two members' client ports to reach each other, besides their peer ports. If the only two running members differ and neither can fault its own disk, the third waits.
 
 ## What failed
 
@@ -28,6 +30,6 @@ The first version took a database that was older than its checksum for usable. T
 
 ## Open
 
-A database that goes bad in service answers from the damage until its next check. It does so for longer if its own disk cannot fault it and no majority is up to outvote it.
-`member_scrub_test.Scrub.test_a_database_that_goes_bad_between_two_checks_does_not_answer` shows the first case, as an expected failure. It races with the check.
-The fix left to try: the proxy passes a read on only if a second member gives the same answer at that revision. That has not been built, and would not help a sole member.
+A sole member has nobody to ask, and a connection with the operator's key is relayed unread. Both can get an answer from the damage until the next check.
+`member_scrub_test.Scrub.test_a_database_that_goes_bad_between_two_checks_does_not_answer` shows the second case, as an expected failure. It races with the check.
+Left to try: pass the commands' requests through the same comparison. For a sole member, only a second copy of the keys in the supervisor could tell.

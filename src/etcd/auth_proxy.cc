@@ -102,9 +102,18 @@ Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& confi
     }
     return decision;
   };
-  auto proxy = HttpsProxy::open(
-      opened->loop_, listen_address(config.etcd[config.id]), config.tls,
-      {.authorize = authorize, .socket = kEtcdSocket, .relays = is_relayed, .trusts = is_trusted});
+  Result<EtcdPeer> self = EtcdPeer::connect(opened->loop_, config, config.id);
+  if (!self) return fail(self);
+  Result<std::vector<EtcdPeer>> others = EtcdPeer::connect(opened->loop_, config);
+  if (!others) return fail(others);
+  AnswerCheck& answers =
+      opened->answers_.emplace(opened->loop_, std::move(*self), std::move(*others));
+  auto proxy = HttpsProxy::open(opened->loop_, listen_address(config.etcd[config.id]), config.tls,
+                                {.authorize = authorize,
+                                 .socket = kEtcdSocket,
+                                 .relays = is_relayed,
+                                 .confirms = std::bind_front(&AnswerCheck::confirms, &answers),
+                                 .trusts = is_trusted});
   if (!proxy) return fail(proxy);
   opened->proxy_ = std::move(*proxy);
   opened->begin_any_pending_era();

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "daemon/key_updater.h"
+#include "etcd/answer_check.h"
 #include "etcd/https_proxy.h"
 #include "etcd/member_config.h"
 #include "etcd/record_quota.h"
@@ -37,6 +38,7 @@ class AuthProxy {
   std::unique_ptr<EtcdGateway> etcd_;
   std::optional<KeyUpdater> keys_;  // Keeps the member's keys current, for the proxy and for etcd.
   std::optional<RecordQuota> quota_;
+  std::optional<AnswerCheck> answers_;
   std::unique_ptr<EtcdGateway> own_etcd_;  // Leads to this member alone.
   std::optional<Scope> pending_era_;       // No node is answered while it has a task.
   std::jthread thread_;

@@ -140,6 +140,12 @@ awaitable<void> filter_requests(const ProxyState& state, std::string caller, Loa
                                           std::move(std::get<std::string>(decision)));
     }
     if (load) load->charge(std::ssize(response.body()) * tuning::kProxyAnswerByteCost);
+    if (state.rules.confirms && !std::holds_alternative<HttpAnswer>(decision) &&
+        response.result() == http::status::ok) {
+      const bool is_confirmed = co_await state.rules.confirms(request, response.body());
+      if (!is_confirmed)
+        response = {http::status::service_unavailable, 11, "no other member confirms its answer"};
+    }
     response.prepare_payload();
     client.next_layer().expires_after(tuning::kProxyIoTimeout);
     co_await http::async_write(client, response, use_awaitable);

@@ -74,6 +74,9 @@ constexpr size_t kProxyMaxRequestBytes = 32 * kKiB;
 // The operator's may be a revocation list, with 40 bytes for each key.
 constexpr size_t kProxyMaxOperatorRequestBytes = 1 * kMiB;
 
+// After this long, one more member is asked to confirm an answer. A node waits a second for it.
+constexpr Duration kEtcdConfirmationHedgeDelay = 100ms;
+
 // What one host or pool node may ask of one member. Each request costs its caller time, and waits
 // once that caller has spent more than has passed, beyond a burst. That allows 1,000 requests, 400
 // kB of requests or 16 MB of answers a second. etcd keeps every value for up to ten minutes, and

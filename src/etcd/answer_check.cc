@@ -1,0 +1,105 @@
+#include "etcd/answer_check.h"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+#include "etcd/tuning.h"
+#include "io/linux/etcd_requests.h"
+#include "io/signal.h"
+
+namespace tierswap {
+namespace {
+
+namespace asio = boost::asio;
+using nlohmann::json;
+
+constexpr unsigned kHttpOk = 200;
+constexpr const char* kRangePath = "/v3/kv/range";
+
+// An answer opens with a flat header, which names the member. The rest is the same text on each,
+// and is not parsed, since a list of all VMs would hold up every other request.
+std::string_view contents_of(std::string_view answer) {
+  return answer.substr(answer.find('}') + 1);
+}
+
+json revision_of(const std::string& answer) {
+  json opening = json::parse(answer.substr(0, answer.find('}') + 1) + '}', nullptr,
+                             /*allow_exceptions=*/false);
+  return opening.is_object() ? opening["header"]["revision"] : json();
+}
+
+}  // namespace
+
+AnswerCheck::AnswerCheck(LinuxLoop& loop, EtcdPeer self, std::vector<EtcdPeer> others)
+    : loop_(loop), members_(std::move(others)) {
+  members_.push_back(std::move(self));
+}
+
+asio::awaitable<bool> AnswerCheck::confirms(const ProxyRules::Request& request,
+                                            const std::string& answer) {
+  if (members_.size() == 1) co_return true;
+  std::optional<bool> verdict;
+  asio::steady_timer decided(loop_.context(), kNever);
+  const auto decide = [&]() -> Task<> {
+    verdict = co_await check(request, answer);
+    decided.cancel();
+  };
+  tasks_.spawn(decide());
+  boost::system::error_code cancelled;
+  if (!verdict) co_await decided.async_wait(asio::redirect_error(asio::use_awaitable, cancelled));
+  co_return verdict.value_or(false);
+}
+
+Task<bool> AnswerCheck::check(const ProxyRules::Request& request, std::string answer) {
+  const std::optional<EtcdSwap> swap = EtcdSwap::parse(request.body);
+  const std::optional<EtcdRead> keys = swap ? EtcdRead{swap->key} : EtcdRead::parse(request.body);
+  if (!keys) co_return false;
+  json read = keys->to_json();
+  read["revision"] = revision_of(answer);
+  if (swap) {  // Each member has decided it by its own database, so what it has left is compared.
+    json local = read;
+    local["serializable"] = true;
+    HttpAnswer left =
+        co_await members_.back().etcd().post(kRangePath, local.dump(), tuning::kProxyIoTimeout);
+    if (left.status != kHttpOk) co_return false;
+    answer = std::move(left.body);
+  }
+  co_return co_await anyone_vouches(read.dump(), std::move(answer));
+}
+
+Task<bool> AnswerCheck::anyone_vouches(std::string read, std::string own) {
+  bool is_confirmed = false;
+  size_t unanswered = 0;
+  Signal answered(loop_);
+  const auto ask = [&](size_t member) -> Task<> {
+    ++unanswered;
+    const bool agrees = co_await vouches(members_[member], read, own);
+    if (agrees) preferred_ = member;
+    is_confirmed |= agrees;
+    --unanswered;
+    answered.notify();
+  };
+  Scope asking;
+  const size_t first = preferred_;
+  for (size_t asked = 0; asked < members_.size() && !is_confirmed; ++asked) {
+    asking.spawn(ask((first + asked) % members_.size()));
+    co_await answered.wait_for(tuning::kEtcdConfirmationHedgeDelay);
+  }
+  while (!is_confirmed && unanswered > 0) co_await answered.wait();
+  co_return is_confirmed;
+}
+
+Task<bool> AnswerCheck::vouches(EtcdPeer& member, const std::string& read, const std::string& own) {
+  if (&member != &members_.back()) {
+    const HttpAnswer other = co_await member.etcd().post(kRangePath, read, tuning::kProxyIoTimeout);
+    co_return other.status == kHttpOk&& contents_of(other.body) == contents_of(own);
+  }
+  const HttpAnswer list =
+      co_await member.etcd().post("/v3/cluster/member/list", "{}", tuning::kProxyIoTimeout);
+  json voters = json::parse(list.body, nullptr, /*allow_exceptions=*/false);
+  co_return voters.is_object() && voters["members"].size() == 1;
+}
+
+}  // namespace tierswap

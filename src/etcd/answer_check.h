@@ -1,0 +1,34 @@
+// Confirms this member's answers to nodes with a second member, since a database can go bad between
+// two checks of the disk. The authorizing proxy owns it, and only that loop's thread may use it.
+//
+// Every answer has needed a quorum, so a second member is there to be asked unless this one is the
+// only voter. It must hold the same under the request's keys, at the answer's revision.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "etcd/https_proxy.h"
+#include "etcd/peer.h"
+
+namespace tierswap {
+
+class AnswerCheck {
+ public:
+  AnswerCheck(LinuxLoop& loop, EtcdPeer self, std::vector<EtcdPeer> others);
+
+  // Both arguments must outlive the call.
+  boost::asio::awaitable<bool> confirms(const ProxyRules::Request& request,
+                                        const std::string& answer);
+
+ private:
+  Task<bool> check(const ProxyRules::Request& request, std::string answer);
+  Task<bool> anyone_vouches(std::string read, std::string own);
+  Task<bool> vouches(EtcdPeer& member, const std::string& read, const std::string& own);
+
+  LinuxLoop& loop_;
+  std::vector<EtcdPeer> members_;  // This one is the last.
+  size_t preferred_ = 0;           // The one that vouched last.
+  Scope tasks_;
+};
+
+}  // namespace tierswap

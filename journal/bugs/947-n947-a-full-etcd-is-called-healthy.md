@@ -15,19 +15,19 @@ A full etcd takes no writes until somebody clears its alarm, but it answers read
 
 With the operator's key, `status` also asks each member for its alarms, and reports a full one under ETCD_DOWN. The runbook has the commands that make room and clear the alarm.
 
-This is a fix in part: etcd can still fill, and then needs an operator, against P24.
+Each member's supervisor also looks for the alarm once a second. It then drops old values and rewrites its database, and ends the alarm once that has halved. A database that is mostly current values, or an external etcd, still needs the runbook.
 
 ## Test
 
-`etcd_member_test.Full.test_status_says_so_and_the_runbook_mends_it` fills three members with a limit of 4 MiB, and runs the runbook's own lines. It fails without the fix. `test_it_clears_its_alarm_by_itself` is expected to fail.
+`etcd_member_test.Full.test_status_says_so_and_the_runbook_mends_it` fills three members with a limit of 4 MiB, and runs the runbook's own lines. It fails without the fix. `test_it_clears_its_alarm_by_itself` failed before the supervisor did so.
 
 ## Cost
 
-One more request to each member in `status`. With a host's key or the scheduler's it is not made, since the members would refuse it.
+One more request to each member in `status`. With a host's key or the scheduler's it is not made, since the members would refuse it. A member answers nobody while it rewrites its database. That copies only current values, and was not timed at 2 GiB.
 
 ## What failed
 
-On paper: a supervisor that clears the alarm. It would have to rewrite each member's database first, during which that member answers nobody, and a load that goes on would start that again and again. That could not be tested at the real size, so it was left out.
+The first supervisor rewrote its database only if etcd said that under half of it was in use. In two runs of three it never ended the alarm.
 
 ## Attack
 

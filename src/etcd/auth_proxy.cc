@@ -9,6 +9,7 @@
 #include "etcd/command_line.h"
 #include "etcd/disk_copy.h"
 #include "etcd/pending_era.h"
+#include "etcd/space_alarm.h"
 #include "io/linux/etcd_requests.h"
 #include "registry/names.h"
 #include "registry/rights.h"
@@ -117,6 +118,7 @@ Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& confi
   if (!proxy) return fail(proxy);
   opened->proxy_ = std::move(*proxy);
   opened->begin_any_pending_era();
+  opened->tasks_.spawn(end_space_alarms(opened->loop_, *opened->own_etcd_));
   opened->thread_ = std::jthread([&loop = opened->loop_] { loop.run(); });
   return opened;
 }

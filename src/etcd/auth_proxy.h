@@ -41,6 +41,7 @@ class AuthProxy {
   std::optional<AnswerCheck> answers_;
   std::unique_ptr<EtcdGateway> own_etcd_;  // Leads to this member alone.
   std::optional<Scope> pending_era_;       // No node is answered while it has a task.
+  Scope tasks_;
   std::jthread thread_;
 };
 

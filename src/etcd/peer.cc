@@ -7,6 +7,7 @@
 
 #include "etcd/command_line.h"
 #include "etcd/tuning.h"
+#include "io/linux/etcd_requests.h"
 
 namespace tierswap {
 namespace {
@@ -17,11 +18,6 @@ constexpr const char* kQueryPath = "/members";
 constexpr unsigned kHttpOk = 200;
 // Another member's etcd may call the peer port too. It treats this status as a transient failure.
 constexpr unsigned kHttpUnavailable = 503;
-
-// The gateway writes 64-bit numbers as strings.
-uint64_t number_at(const json& message, const std::string& path) {
-  return std::strtoull(message.value(json::json_pointer(path), "").c_str(), nullptr, 10);
-}
 
 }  // namespace
 
@@ -161,7 +157,7 @@ Task<Result<LogEnd>> EtcdPeer::commit_barrier(Duration timeout) {
   if (!committed) co_return fail(committed);
   const Result<json> status = co_await call("maintenance/status", "{}", timeout);
   if (!status) co_return fail(status);
-  co_return LogEnd{number_at(*status, "/raftTerm"), number_at(*status, "/raftIndex")};
+  co_return LogEnd{etcd_number_at(*status, "/raftTerm"), etcd_number_at(*status, "/raftIndex")};
 }
 
 Task<Result<uint64_t>> EtcdPeer::add_asker() {
@@ -169,7 +165,7 @@ Task<Result<uint64_t>> EtcdPeer::add_asker() {
   const Result<json> added =
       co_await call("cluster/member/add", request.dump(), tuning::kEtcdMaxPeerTimeout);
   if (!added) co_return fail(added);
-  co_return number_at(*added, "/member/ID");
+  co_return etcd_number_at(*added, "/member/ID");
 }
 
 }  // namespace tierswap

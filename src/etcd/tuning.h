@@ -74,6 +74,11 @@ constexpr size_t kProxyMaxRequestBytes = 32 * kKiB;
 // The operator's may be a revocation list, with 40 bytes for each key.
 constexpr size_t kProxyMaxOperatorRequestBytes = 1 * kMiB;
 
+// How often a member looks whether etcd is full, and takes the next step to make room.
+constexpr Duration kEtcdAlarmInterval = 1s;
+// A member answers nobody while it rewrites its database, so the pause between two doubles to this.
+constexpr Duration kEtcdMaxRewritePause = 300s;
+
 // After this long, one more member is asked to confirm an answer. A node waits a second for it.
 constexpr Duration kEtcdConfirmationHedgeDelay = 100ms;
 

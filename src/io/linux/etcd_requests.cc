@@ -34,6 +34,10 @@ KeyValue::Value etcd_bytes_at(const json& message, const std::string& path) {
   return bytes;
 }
 
+uint64_t etcd_number_at(const json& message, const std::string& path) {
+  return std::strtoull(message.value(json::json_pointer(path), "").c_str(), nullptr, 10);
+}
+
 json EtcdRead::to_json() const {
   json request = {{"key", to_base64(key)}};
   if (is_prefix) request["range_end"] = to_base64(key + '\xff');

@@ -39,5 +39,7 @@ struct EtcdSwap {
 
 // The key or value at `path`, which is a JSON pointer. Empty if there is none.
 KeyValue::Value etcd_bytes_at(const nlohmann::json& message, const std::string& path);
+// The gateway writes 64-bit numbers as strings. Zero if there is none.
+uint64_t etcd_number_at(const nlohmann::json& message, const std::string& path);
 
 }  // namespace tierswap

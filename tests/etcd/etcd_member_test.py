@@ -1,6 +1,7 @@
 """An etcd member whose disk went back must not vote until it has caught up."""
 
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -14,7 +15,6 @@ from pathlib import Path
 from unittest import mock
 
 from tests.harness.cluster import Cluster
-from tests.harness.known_bugs import known_bug
 from tests.harness.processes import PATIENCE_S, ROOT, is_running, run, wait_until
 
 MEMBERS = ("etcd/0", "etcd/1", "etcd/2")
@@ -444,23 +444,26 @@ class Full(EtcdTest):
     def fill(self):
         wait_until(lambda: "space exceeded" in self.etcdctl("etcd/0", "put", "key", "x" * 100_000).stderr, self.cluster.logs)
 
-    @known_bug("N947", "waiting for etcd to take writes again")
     def test_it_clears_its_alarm_by_itself(self):
         self.fill()
-        wait_until(lambda: self.etcdctl("etcd/0", "put", "key", "room").returncode == 0, "etcd to take writes again", 10)
+        wait_until(lambda: self.etcdctl("etcd/0", "put", "key", "room").returncode == 0, "etcd to take writes again")
 
     def test_status_says_so_and_the_runbook_mends_it(self):
         self.cluster.add_vm("kept")
-        self.fill()
-        wait_until(lambda: self.cluster.command("status").stdout.count("is full (NOSPACE)") == len(MEMBERS), "status to say so")
-        self.assertFalse(self.cluster.status()["healthy"])
+        keys = (f"{number % 4}/{number}" for number in itertools.count())  # They stay current, so in the end the alarm lasts.
+        wait_until(lambda: "space exceeded" in self.etcdctl("etcd/0", "put", next(keys), "x" * 100_000).stderr and
+                   self.cluster.command("status").stdout.count("is full (NOSPACE)") == len(MEMBERS) and
+                   not self.cluster.status()["healthy"], "status to say so")
+        wait_until(lambda: self.etcdctl("etcd/0", "del", "--prefix", "0/").returncode == 0, self.cluster.logs)
 
         remedy = re.search(r"(?s)export ETCDCTL_ENDPOINTS.*?alarm disarm", (ROOT / "docs/runbook.md").read_text())[0]
         remedy = re.sub(r"ADDRESS(\d)", lambda number: self.cluster.nodes[f"etcd/{number[1]}"]["addresses"][0], remedy)
 
         def is_mended():
             """An election may interrupt it, and a write that was under way may raise the alarm again."""
-            run("sh", "-c", remedy, cwd=self.cluster.dir, check=False)
+            said = run("sh", "-c", remedy, cwd=self.cluster.dir, check=False)
+            if "compacted" not in said.stdout + said.stderr or said.stdout.count("Finished defragmenting") < len(MEMBERS):
+                return False
             return self.etcdctl("etcd/0", "put", "key", "room").returncode == 0 and self.cluster.status()["healthy"]
 
         wait_until(is_mended, self.cluster.logs)

@@ -7,7 +7,6 @@
 #include <future>
 
 #include "etcd/disk_copy.h"
-#include "etcd/disk_files.h"
 #include "etcd/new_history.h"
 #include "etcd/tuning.h"
 
@@ -24,15 +23,6 @@ asio::awaitable<void> wait_until(std::function<bool()> is_done) {
   }
 }
 
-// The database is read first, so that the log has all that it has applied.
-Result<> check_running_disk(const std::filesystem::path& member) {
-  const Result<Bytes> database = read_whole(member / kDatabaseFile);
-  if (!database) return fail(database);
-  const CheckedDisk disk = check_disk(member, *database);
-  if (!disk.is_usable()) return fail(Code::corrupt, disk.problem);
-  return {};
-}
-
 }  // namespace
 
 Result<RaftGate> RaftGate::open(LinuxLoop& loop, const EtcdMemberConfig& config) {
@@ -40,7 +30,7 @@ Result<RaftGate> RaftGate::open(LinuxLoop& loop, const EtcdMemberConfig& config)
   if (!self) return fail(self);
   Result<std::vector<EtcdPeer>> peers = EtcdPeer::connect(loop, config);
   if (!peers) return fail(peers);
-  return RaftGate(config.data / kMemberFolder, std::move(*self), std::move(*peers));
+  return RaftGate(loop, config.data / kMemberFolder, std::move(*self), std::move(*peers));
 }
 
 asio::awaitable<bool> RaftGate::may_listen_to(std::string member) {
@@ -73,13 +63,31 @@ Task<bool> RaftGate::shares_history(EtcdPeer& peer) {
   ::_exit(1);
 }
 
+// etcd gives up on a request that is held for long, so its next one joins the same check.
 asio::awaitable<bool> RaftGate::may_send_database() {
-  auto checking = std::async(std::launch::async, check_running_disk, member_);
-  co_await wait_until([&] { return checking.wait_for(0s) == std::future_status::ready; });
-  const Result<> checked = checking.get();
-  if (!checked && std::exchange(last_problem_, checked.error().message) != checked.error().message)
+  if (loop_.now() < good_until_) co_return true;
+  if (checking_->size() == 0) checking_->spawn(check_database());
+  co_await wait_until([this] { return checking_->size() == 0; });
+  co_return last_problem_.empty();
+}
+
+// The database is read first, so that the log has all that it has applied.
+Task<> RaftGate::check_database() {
+  const Time began = loop_.now();
+  const Result<Bytes> database = co_await fetch_database(self_);
+  auto checking = std::async(std::launch::async, [&]() -> std::string {
+    if (!database) return database.error().message;
+    const CheckedDisk disk = check_disk(member_, *database);
+    return disk.is_usable() ? "" : disk.problem;
+  });
+  while (checking.wait_for(0s) != std::future_status::ready)
+    co_await loop_.sleep(tuning::kEtcdGatePollInterval);
+  const std::string earlier = std::exchange(last_problem_, checking.get());
+  if (last_problem_.empty()) {
+    good_until_ = loop_.now() + (loop_.now() - began);
+  } else if (last_problem_ != earlier) {
     spdlog::warn("not sending the database to a member that lags: {}", last_problem_);
-  co_return checked.has_value();
+  }
 }
 
 }  // namespace tierswap

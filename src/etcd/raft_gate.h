@@ -22,21 +22,24 @@ class RaftGate {
   // process ends, and etcd with it. Its next start catches up.
   boost::asio::awaitable<bool> may_listen_to(std::string member);
 
-  // Call it while etcd holds its snapshot open. It reuses no page of the database meanwhile, so the
-  // file can be read whole.
+  // A check that has passed counts for as long again as it took.
   boost::asio::awaitable<bool> may_send_database();
 
  private:
-  RaftGate(std::filesystem::path member, EtcdPeer self, std::vector<EtcdPeer> peers)
-      : member_(std::move(member)), self_(std::move(self)), peers_(std::move(peers)) {}
+  RaftGate(Loop& loop, std::filesystem::path member, EtcdPeer self, std::vector<EtcdPeer> peers)
+      : loop_(loop), member_(std::move(member)), self_(std::move(self)), peers_(std::move(peers)) {}
 
   Task<bool> shares_history(EtcdPeer& peer);
+  Task<> check_database();
 
+  Loop& loop_;
   std::filesystem::path member_;
   EtcdPeer self_;
   std::vector<EtcdPeer> peers_;
   uint64_t known_term_ = 0;  // This member's log has reached it.
   std::string last_problem_;
+  Time good_until_;
+  std::unique_ptr<Scope> checking_ = std::make_unique<Scope>();
 };
 
 }  // namespace tierswap

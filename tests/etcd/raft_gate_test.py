@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import ssl
+import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
@@ -104,12 +105,28 @@ class LeadersSnapshot(BusyMemberTest):
         answers = json.loads(self.etcdctl(member, "endpoint", "status", "--write-out=json").stdout or "[]") or []
         return any(answer["Status"].get("leader") == answer["Status"]["header"]["member_id"] for answer in answers)
 
-    def test_it_does_not_bring_a_bad_bit_to_a_member_that_lags(self) -> None:
+    def leave_one_behind(self) -> str:
+        """Returns the leader."""
         self.era()
         self.stop("etcd/2")
         self.put("etcd/0", "acknowledged")
         self.write_many("etcd/0", 10_200, clients=100)
-        leader = wait_until(lambda: next(filter(self.leads, MEMBERS[:2]), None), self.cluster.logs)
+        return str(wait_until(lambda: next(filter(self.leads, MEMBERS[:2]), None), self.cluster.logs))
+
+    def test_a_slow_check_only_delays_it(self) -> None:
+        self.leave_one_behind()
+        for member in MEMBERS[:2]:
+            peer_proxy = family_of(self.cluster.node(member).pid)[2]
+            tracer = self.enterContext(subprocess.Popen(["strace", "-f", "-o/dev/null", f"-P{self.data(member)}/member/seal", f"-p{peer_proxy}",
+                                                         "--trace=openat", "--inject=openat:delay_enter=14s"], stderr=subprocess.PIPE))
+            self.addCleanup(tracer.kill)
+            assert tracer.stderr
+            self.assertIn(b"attached", tracer.stderr.readline())
+        self.cluster.restart("etcd/2")
+        self.assert_answers("etcd/2", "acknowledged")
+
+    def test_it_does_not_bring_a_bad_bit_to_a_member_that_lags(self) -> None:
+        leader = self.leave_one_behind()
         self.wait_for_a_check(leader)
         flip_a_bit(self.database(leader), b"acknowledged")
         self.cluster.restart("etcd/2")

@@ -12,6 +12,7 @@
 #include "etcd/disk_owner.h"
 #include "etcd/founding.h"
 #include "etcd/new_history.h"
+#include "etcd/page_cache.h"
 #include "etcd/pending_era.h"
 #include "etcd/supervisor.h"
 #include "etcd/tuning.h"
@@ -223,6 +224,7 @@ Result<> prepare_disk(const EtcdMemberConfig& config, EtcdOverride order) {
   const Result<LockedMarker> locked = lock_marker(config);
   if (!locked) return fail(locked);
   const fs::path member = config.data / kMemberFolder;
+  if (Result<> read = refill_cache(member); !read) return read;
   if (is_of_older_release(member)) {
     return fail(Code::invalid, member.string() +
                                    " is an older release's, and is left as it is; run "

@@ -5,6 +5,7 @@
 
 #include "etcd/disk_check.h"
 #include "etcd/disk_copy.h"
+#include "etcd/page_cache.h"
 #include "etcd/second_opinion.h"
 #include "etcd/tuning.h"
 
@@ -39,7 +40,12 @@ class DiskScrub {
   Task<Result<bool>> check() {
     const Result<Bytes> database = co_await fetch_database(self_);
     if (!database) co_return false;
-    const CheckedDisk disk = check_disk(member_, *database);
+    CheckedDisk disk = check_disk(member_, *database);
+    if (const Result<> stored = compare_drive_with_cache(member_);
+        !stored && disk.state == State::whole) {
+      disk.state = State::incomplete;
+      disk.problem = stored.error().message;
+    }
     // A write that was under way does not show at the same place twice.
     const bool is_repeated = disk.problem == std::exchange(last_problem_, disk.problem);
     faults_in_a_row_ = disk.state == State::whole ? 0 : faults_in_a_row_ + 1;

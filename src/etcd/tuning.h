@@ -36,6 +36,8 @@ constexpr int kEtcdScrubRestFactor = 20;
 constexpr Duration kEtcdScrubRetryDelay = 1s;
 // A fault that moves may be a write that was under way, but not in this many checks in a row.
 constexpr int kEtcdScrubFaultsInARow = 10;
+// A start fails if no two in a row of so many reads of one file agree.
+constexpr int kEtcdMaxReadsAtAStart = 8;
 
 // How often a connection between members looks whether its check has ended; see raft_gate.h.
 constexpr Duration kEtcdGatePollInterval = 2ms;

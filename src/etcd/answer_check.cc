@@ -1,13 +1,10 @@
 #include "etcd/answer_check.h"
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/redirect_error.hpp>
-#include <boost/asio/steady_timer.hpp>
-#include <boost/asio/use_awaitable.hpp>
+#include <nlohmann/json.hpp>
 
+#include "etcd/await_task.h"
 #include "etcd/tuning.h"
 #include "io/linux/etcd_requests.h"
-#include "io/signal.h"
 
 namespace tierswap {
 namespace {
@@ -40,16 +37,7 @@ AnswerCheck::AnswerCheck(LinuxLoop& loop, EtcdPeer self, std::vector<EtcdPeer> o
 asio::awaitable<bool> AnswerCheck::confirms(const ProxyRules::Request& request,
                                             const std::string& answer) {
   if (members_.size() == 1) co_return true;
-  std::optional<bool> verdict;
-  asio::steady_timer decided(loop_.context(), kNever);
-  const auto decide = [&]() -> Task<> {
-    verdict = co_await check(request, answer);
-    decided.cancel();
-  };
-  tasks_.spawn(decide());
-  boost::system::error_code cancelled;
-  if (!verdict) co_await decided.async_wait(asio::redirect_error(asio::use_awaitable, cancelled));
-  co_return verdict.value_or(false);
+  co_return co_await await_task(tasks_, check(request, answer));
 }
 
 Task<bool> AnswerCheck::check(const ProxyRules::Request& request, std::string answer) {
@@ -70,25 +58,22 @@ Task<bool> AnswerCheck::check(const ProxyRules::Request& request, std::string an
 }
 
 Task<bool> AnswerCheck::anyone_vouches(std::string read, std::string own) {
-  bool is_confirmed = false;
-  size_t unanswered = 0;
-  Signal answered(loop_);
-  const auto ask = [&](size_t member) -> Task<> {
-    ++unanswered;
-    const bool agrees = co_await vouches(members_[member], read, own);
-    if (agrees) preferred_ = member;
-    is_confirmed |= agrees;
-    --unanswered;
-    answered.notify();
-  };
+  Poll poll{std::move(read), std::move(own), Signal(loop_)};
   Scope asking;
   const size_t first = preferred_;
-  for (size_t asked = 0; asked < members_.size() && !is_confirmed; ++asked) {
-    asking.spawn(ask((first + asked) % members_.size()));
-    co_await answered.wait_for(tuning::kEtcdConfirmationHedgeDelay);
+  for (size_t asked = 0; asked < members_.size() && !poll.is_confirmed; ++asked) {
+    asking.spawn(ask((first + asked) % members_.size(), poll));
+    co_await poll.answered.wait_for(tuning::kEtcdConfirmationHedgeDelay);
   }
-  while (!is_confirmed && unanswered > 0) co_await answered.wait();
-  co_return is_confirmed;
+  while (!poll.is_confirmed && asking.size() > 0) co_await poll.answered.wait();
+  co_return poll.is_confirmed;
+}
+
+Task<> AnswerCheck::ask(size_t member, Poll& poll) {
+  const bool agrees = co_await vouches(members_[member], poll.read, poll.own);
+  if (agrees) preferred_ = member;
+  poll.is_confirmed |= agrees;
+  poll.answered.notify();
 }
 
 Task<bool> AnswerCheck::vouches(EtcdPeer& member, const std::string& read, const std::string& own) {

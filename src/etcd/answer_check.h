@@ -5,10 +5,9 @@
 // only voter. It must hold the same under the request's keys, at the answer's revision.
 #pragma once
 
-#include <nlohmann/json.hpp>
-
 #include "etcd/https_proxy.h"
 #include "etcd/peer.h"
+#include "io/signal.h"
 
 namespace tierswap {
 
@@ -21,8 +20,16 @@ class AnswerCheck {
                                         const std::string& answer);
 
  private:
+  struct Poll {
+    std::string read;
+    std::string own;  // This member's answer to it.
+    Signal answered;
+    bool is_confirmed = false;
+  };
+
   Task<bool> check(const ProxyRules::Request& request, std::string answer);
   Task<bool> anyone_vouches(std::string read, std::string own);
+  Task<> ask(size_t member, Poll& poll);
   Task<bool> vouches(EtcdPeer& member, const std::string& read, const std::string& own);
 
   LinuxLoop& loop_;

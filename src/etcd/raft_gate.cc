@@ -6,6 +6,7 @@
 #include <boost/asio/use_awaitable.hpp>
 #include <future>
 
+#include "etcd/await_task.h"
 #include "etcd/disk_copy.h"
 #include "etcd/new_history.h"
 #include "etcd/tuning.h"
@@ -37,14 +38,8 @@ asio::awaitable<bool> RaftGate::may_listen_to(std::string member) {
   const auto peer = std::ranges::find(
       peers_, member, [](const EtcdPeer& other) { return fmt::format("etcd/{}", other.id()); });
   if (peer == peers_.end()) co_return false;
-  std::optional<bool> verdict;
-  const auto ask = [](Task<bool> question, std::optional<bool>& answer) -> Task<> {
-    answer = co_await question;
-  };
   Scope asking;
-  asking.spawn(ask(shares_history(*peer), verdict));
-  co_await wait_until([&] { return verdict.has_value(); });
-  co_return verdict.value_or(false);
+  co_return co_await await_task(asking, shares_history(*peer));
 }
 
 Task<bool> RaftGate::shares_history(EtcdPeer& peer) {

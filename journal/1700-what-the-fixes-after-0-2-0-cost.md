@@ -26,6 +26,14 @@ Three fixes lie on the data path: [whole blocks](bugs/1001-x1-a-misread-is-writt
 
 Steady stall is unchanged, and a swap disk's local writes are 7 to 12% slower. **A storm gets a third of its former swap-outs.** Its shorter tail is no gain, but follows from that.
 
-Nearly all of the storm's added stall is waiting for a frame, and the rate is the same in each run. That suggests a serial limit, and the kernel does run searches for pins one at a time. No fix was timed by itself, so that is a guess.
+Nearly all of the storm's added stall is waiting for a frame, and the rate is the same in each run. That suggests a fixed limit. The first guess was that the kernel runs searches for pins one at a time, but a loop of bare `mbind` calls says otherwise. It ran for 2 s each time, with a load of 180 on 32 cores:
 
-The fixes stay, since each closed a loss of data. Searching once for the batches of several guests is left to try.
+| Threads | Pages in a call | Calls a second | Pages a second, in thousands |
+|---|---|---|---|
+| 1 | 64 | 61, 54, 79 | 3.9, 3.5, 5.1 |
+| 8 | 64 | 412, 388, 356 | 26, 25, 23 |
+| 1 | 512 | 29, 17, 34 | 15, 8.7, 17 |
+
+So calls overlap well, but on busy cores each takes 13 to 22 ms, and holds its worker that long. The daemon has 8 workers and batches of 64 pages, as in the second row, and the storm's rate is of that order. `surge` itself was not timed without the search, so this is still no proof.
+
+The fixes stay, since each closed a loss of data. Searching on threads other than the workers, or in larger batches, is left to try.

@@ -11,7 +11,7 @@ from collections import Counter
 from tests.campaign.clients import NOISE, Disk
 from tests.campaign.cluster import Cluster
 from tests.campaign.faults import FAULTS, disks
-from tests.campaign.history import MIB, NEVER, PAGE, READ, ZERO, ZEROES
+from tests.campaign.history import LEASE_WAIT_S, MIB, NEVER, PAGE, READ, ZERO, ZEROES
 from tests.campaign.load import Load
 from tests.campaign.oversight import NODE_PROBLEMS, Oversight
 from tests.campaign.tools import all_ended, now, spawn, until
@@ -21,6 +21,7 @@ FAULT_S = 600  # No fault takes this long, unless the cluster is stuck.
 YOUNG_HOST = "young-host"  # The one fault that comes before the load.
 # Faults that must be alone are seldom drawn, so most runs begin with one of these.
 OPENINGS = [None, "upgrade", "migration", "etcd-restored-by-runbook", "lease-ends", "migration", "cut-off-host-replaced"]
+SEQUELS = ["troubled-recovery", "troubled-recovery", "late-write", None]  # And they go on with one of these.
 
 
 def draw_plan(seed):
@@ -39,6 +40,7 @@ def draw_plan(seed):
         flood=False,  # The last host asks for more than there is.
         power_cuts=seed % 4 > 0,  # A reboot undoes sectors that were not synced.
         brisk=seed % 3 == 0,  # Faults are short, and follow each other quickly.
+        new_boot_ids=0 if seed % 3 == 0 else 0.9,  # The share of the hosts' reboots that change the boot id, and so cost a lease.
         io_uring=seed % 5 < 2,  # Without it, reads can be made to fail.
         direct=seed % 11 < 8,  # The nodes bypass the page cache, as they do by default.
         opening=OPENINGS[seed % len(OPENINGS)],
@@ -53,6 +55,7 @@ def draw_plan(seed):
             host["mib"] = 64
         if rng.random() < 0.6:  # Most batches are stored whole only while whole extents are free.
             hosts[0].update(mib=192, unused_mib=176)
+    plan["sequel"] = rng.choice(SEQUELS)
     return plan
 
 
@@ -90,9 +93,10 @@ class Campaign:
                 disks.young_host(self, self.rng_for("young"), self.cluster.all("host")[-1])
                 self.applied[YOUNG_HOST] += 1
             self.load.start()
-            if self.plan["opening"] and self.heal("before the first fault"):
-                self.await_faults([spawn(self.apply, self.plan["opening"], self.rng_for("opening"))])
-                self.heal("after the first fault")
+            for turn in "opening", "sequel":
+                if self.plan[turn] and self.heal(f"before the {turn}"):
+                    self.await_faults([spawn(self.apply, self.plan[turn], self.rng_for(turn))])
+                    self.heal(f"after the {turn}")
             self.play_episodes(seconds)
             self.last_look()
         except Exception:
@@ -131,13 +135,13 @@ class Campaign:
 
     def play_episodes(self, seconds):
         """An episode is one fault that must be alone, or up to five that overlap. Many of those begin before the last episode is over."""
-        rng, end, running = self.rng_for("episodes"), now() + seconds, []
+        rng, began, end, running = self.rng_for("episodes"), now(), now() + seconds, []
         names = [name for name in self.faults if name in FAULTS and FAULTS[name].weight]
         alone, mixed = [name for name in names if FAULTS[name].alone], [name for name in names if not FAULTS[name].alone]
         if "old-disk" in names:
             for node in (node for node in self.cluster.all() if not node.old_disk):
                 disks.copy_disk(self, rng, node)
-        while now() < end and not self.hopeless():
+        while now() < end + self.time_lost_to_leases(began, seconds) and not self.hopeless():
             if alone and (not mixed or rng.random() < 0.3):
                 self.await_faults(running)
                 if self.heal("before a fault that must be alone"):
@@ -153,6 +157,11 @@ class Campaign:
             self.oversight.remove_drained_nodes()
             time.sleep(rng.uniform(0, 0.5))
         self.await_faults(running)
+
+    def time_lost_to_leases(self, since: float, at_most: float) -> float:
+        """The faults go on for that much longer, since a host that waits has no load."""
+        boots = [int(boot["t"]) for boot in self.history.all("boot id") if boot["t"] > since]
+        return min(at_most, len({second for boot in boots for second in range(boot, boot + LEASE_WAIT_S)}))
 
     def await_faults(self, threads):
         if not self.cluster.expect("P24", until(lambda: all_ended(threads), FAULT_S), "a command that a fault repeats never succeeded"):

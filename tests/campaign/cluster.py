@@ -73,6 +73,8 @@ class Cluster:
         for node in self.nodes.values():
             if node.process:
                 node.kill()
+        for runtime in filter(Path.is_mount, self.top.glob("host*-run*")):
+            run("umount", "--lazy", runtime)
 
     # The history.
 

@@ -1,6 +1,7 @@
 """What a history says of the cluster at each moment, and so when a refusal or a wait has a reason."""
 
 import itertools
+import re
 from collections import defaultdict
 from functools import cache
 
@@ -191,3 +192,12 @@ class Conditions:
             if calm >= STALL_S:
                 return t - calm
         return None
+
+    def longest_calm(self, host: str, start: float, end: float) -> int:
+        """The most seconds in a row, after its last order, in which nothing was wrong but that hosts were down."""
+        orders = [command["t"] for command in self.events["command"]
+                  if re.match(rf"host (trust|discard)-\w+ {host.removeprefix('host/')} ", command["words"]) and command["t"] < end]
+        troubles = [span for span in self.history.spans if span.kind != "member" and not (span.kind == "down" and span.node in self.hosts)]
+        seconds = range(int(max([start, *orders])) + 1, int(end))
+        runs = itertools.groupby(seconds, lambda t: any(span.start <= t and t - NOTICE_S <= span.end for span in troubles))
+        return max((len(list(run)) for is_troubled, run in runs if not is_troubled), default=0)

@@ -5,7 +5,7 @@ from errno import EIO, ENOSPC
 
 from tests.campaign.campaign_test import ETCD, POOL, broken, event, loss, read, spans, write
 from tests.campaign.conditions import Conditions
-from tests.campaign.history import NEVER, READ, History, Request
+from tests.campaign.history import NEVER, READ, TRIM, History, Request
 from tests.campaign.orders import calls_for
 
 EIGHT = [f"pool/{n}" for n in range(8)]
@@ -21,6 +21,10 @@ class Losses(unittest.TestCase):
         for lost, promise in (1, ""), (2, "P28"):
             errors = [read(None, 30, 31, EIO, page) for page in range(lost)]
             self.assertEqual(broken(read(1, 12, 13), *errors, events=[loss(20, in_pool={0: (10, 4)})]), promise)
+
+    def test_a_free_page_is_none_of_those_in_the_pool(self) -> None:
+        for in_pool, promise in (2, ""), (3, "P28"):
+            self.assertEqual(broken(write(2, 5, 6, page=3, kind=TRIM), read(None, 30, 31, EIO), events=[loss(20, in_pool={0: (10, in_pool)})]), promise)
 
 
 class Waits(unittest.TestCase):
@@ -49,6 +53,12 @@ class Waits(unittest.TestCase):
     def test_no_read_is_answered_without_a_lease(self) -> None:
         for silent, sent, promise in (ETCD + POOL, 36, "P134"), (ETCD + POOL, 34, ""), (ETCD + POOL[:1], 36, ""), (POOL, 36, ""):
             self.assertEqual(broken(read(1, sent, 37), faults=spans("surely cut", silent, other="host/0")), promise)
+
+    def test_only_a_new_boot_makes_a_host_wait_for_its_lease(self) -> None:
+        start, boot = event(6, "start", "host/0"), event(5.5, "boot id", "host/0")
+        for events, serves, promise in ([start], 8, ""), ([start], 40, "P24"), ([boot, start], 40, ""), ([boot, start], 8, "P116"), ([boot, start], 75, "P24"):
+            self.assertEqual(broken(faults=spans("down", ["host/0"], 5, serves), events=events), promise)
+        self.assertEqual(broken(faults=spans("down", ["host/0", *ETCD], 5, 75), events=[start]), "")
 
 
 class Orders(unittest.TestCase):

@@ -8,6 +8,7 @@ NEVER = float("inf")
 READ, WRITE, TRIM, ZEROES = 0, 1, 4, 6  # As NBD numbers them.
 ZERO, GARBAGE = 0, -1  # What a sector can hold, besides the number of a write.
 LEASE_S = 30
+LEASE_WAIT_S = 34  # A host that has moved or rebooted waits so long before it serves.
 RECORDS_IN_A_BLOCK = 14  # The clients' smallest page packs into more than 320 bytes.
 
 
@@ -51,6 +52,7 @@ class Span:
     paused    stopped by a signal
     hung      its disk finishes no read and no sync
     failing   its disk fails every read
+    misreading  some blocks of its disk read wrong once, which excuses nothing
     slow      its link is slow
     cut       all that it sends to `other` may be dropped. Within that lies `surely cut`, while the rule is known to be in force
     member    until it begins to leave the pool

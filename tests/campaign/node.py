@@ -109,7 +109,7 @@ class Node(node.Node):
             return os.environ
         plan = self.cluster.plan
         shim = dict(LD_PRELOAD=self.cluster.shim, DISK_HANGS=self.shim_files / "hung", DISK_FAILS=self.shim_files / "failing",
-                    DISK_COUNTS=self.shim_files / "counts")
+                    DISK_MISREADS=self.shim_files / "misreading", DISK_COUNTS=self.shim_files / "counts")
         if plan["power_cuts"]:
             shim["UNSYNCED"] = self.unsynced
         if not plan["io_uring"]:
@@ -123,6 +123,7 @@ class Node(node.Node):
         with self.state:
             self.note("start")
             self.count_as_down()
+            self.cluster.event("start", self.name)
             super().start(*flags)
             self.supervised = supervised
 
@@ -220,6 +221,13 @@ class Node(node.Node):
         self.lose_power()
         super().reboot()
         empty_folder(self.sockets)
+        if self.kind == "host" and self.cluster.rng.random() < self.cluster.plan["new_boot_ids"]:
+            self.change_boot_id()
+
+    def change_boot_id(self) -> None:
+        self.note("new boot id")
+        self.cluster.event("boot id", self.name)
+        super().change_boot_id()
 
     def unsynced_sectors(self):
         """For each sector that was written since the last sync, all that it has held since then. See disk.c."""
@@ -289,7 +297,7 @@ class Node(node.Node):
 
     @contextlib.contextmanager
     def sick_disk(self, how):
-        """`how` is "hung" or "failing"."""
+        """`how` is "hung", "failing" or "misreading"."""
         span, switch = self.cluster.begin(how, self.name), self.shim_files / how
         self.note(f"the disk is {how}")
         switch.touch()

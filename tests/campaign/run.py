@@ -7,7 +7,7 @@
     python3 -m tests.campaign.run --judge FOLDER/history.pickle      judges a kept history again
     SYNCS_LIE=1 python3 -m tests.campaign.run --faults reboot        shows that it notices syncs that do not save
 
-It needs root, and for each run about two cores, 1 GiB and four minutes. It leaves nothing running. TIERSWAP names the program.
+It needs root, and for each run about two cores, 1 GiB and six minutes. It leaves nothing running. TIERSWAP names the program.
 A run that opens with `upgrade` starts on TIERSWAP_EARLIER, or on release 0.1.0, which it builds.
 A seed repeats the choices, but not the timing. A run with a complaint leaves its history and logs under --keep.
 """
@@ -98,8 +98,7 @@ def play_one(options):
             campaign, history, promises = play_scene(top, options.only, options.verbose)
         else:
             plan, faults = {**draw_plan(int(options.only)), **json.loads(options.plan)}, choose_faults(options)
-            if plan["opening"] not in faults:
-                plan["opening"] = None
+            plan |= {turn: None for turn in ("opening", "sequel") if plan[turn] not in faults}
             print("PLAN", json.dumps(plan), flush=True)
             campaign, promises = Campaign(top, plan, faults, options.verbose), None
             threading.excepthook = lambda failure: campaign.cluster.expect(

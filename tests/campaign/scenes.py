@@ -18,10 +18,10 @@ from pathlib import Path
 from tests.campaign.campaign import Campaign
 from tests.campaign.clients import Disk, Guest, within
 from tests.campaign.faults.common import both_ways, change_disk, pool_pages_held_still, stop
-from tests.campaign.faults.intruders import LEASE_WAIT_S, PUT_SEGMENT, READ_LEDGER, call, calls, checksummed, field
+from tests.campaign.faults.intruders import PUT_SEGMENT, READ_LEDGER, call, calls, checksummed, field
 from tests.campaign.faults.signers import refusal_in, serial, signed_request
 from tests.campaign.faults.thieves import GRANT, spare_key
-from tests.campaign.history import MIB, PAGE, READ, TRIM, WRITE, Vm
+from tests.campaign.history import LEASE_WAIT_S, MIB, PAGE, READ, TRIM, WRITE, Vm
 from tests.campaign.node import address_of
 from tests.campaign.tools import now, until
 from tests.harness.node import copy_folder
@@ -33,7 +33,7 @@ ALWAYS_JUDGED = {"P6", "P7", "P8", "P9", "P10", "P19", "P20", "P53", "P89", "the
 def scene(hosts=1, **changes):
     host = dict(mib=8, dram="0MiB", overbook=1, policy="heat")
     plan = dict(seed=0, hosts=[host] * hosts, pool_nodes=3, pool_mib=32, write_us=20, write_timeout_s=10, dense=100,
-                power_cuts=False, brisk=False, io_uring=True, direct=False) | changes
+                power_cuts=False, brisk=False, io_uring=True, direct=False, new_boot_ids=0) | changes
 
     def register(play):
         SCENES[play.__name__.replace("_", "-")] = play, plan

@@ -10,7 +10,7 @@ from errno import EIO, ENOSPC
 
 from tests.campaign import register
 from tests.campaign.conditions import NOTICE_S, STALL_S, Conditions
-from tests.campaign.history import GARBAGE, LEASE_S, MIB, NEVER, PAGE, READ, SECTOR, TRIM, WRITE, ZERO
+from tests.campaign.history import GARBAGE, LEASE_S, LEASE_WAIT_S, MIB, NEVER, PAGE, READ, SECTOR, TRIM, WRITE, ZERO, Vm
 from tests.harness.judging import fewest_pages
 
 READ_TRIES_S = 2  # For so long a read that fails is tried, before it is an error.
@@ -37,6 +37,7 @@ class Verdict:
         self.check_quotas()
         self.check_refusals()
         self.check_waits()
+        self.check_starts()
         self.check_guests()
         self.check_damage()
         self.check_status()
@@ -124,6 +125,11 @@ class Verdict:
         return any((reads_count or request.kind != READ) and request.error == 0 and request.covers(page)
                    and after < request.sent and request.done < by for request in self.by_page[vm.serial, page])
 
+    def was_free(self, vm: Vm, page: int, t: float) -> bool:
+        requests = [request for request in self.by_page.get((vm.serial, page), ()) if request.kind != READ and request.sent < t]
+        written = max((register.last_chance(request) for request in requests if request.kind != TRIM), default=0)
+        return any(request.kind == TRIM and request.error == 0 and request.covers(page) and request.sent > written for request in requests)
+
     def check_survivors(self):
         """The loss of a host's disk costs a VM at most those pages that `vm ls` did not show in the pool.
 
@@ -137,12 +143,13 @@ class Verdict:
                     continue
                 used = {page for r in requests if r.done > counted - 0.5 and r.sent < loss["t"] for page in r.pages()}
                 next_loss = min((other["t"] for other in others if other["t"] >= loss["t"]), default=NEVER)
-                lost = fewest_pages(r.pages() for r in requests if r.error == EIO and loss["t"] < r.sent and r.done < next_loss
-                                    and used.isdisjoint(r.pages()) and not self.met_failing_reads(r))
+                failures = [r.pages() for r in requests if r.error == EIO and loss["t"] < r.sent and r.done < next_loss and not self.met_failing_reads(r)]
+                free = [range(page, page + 1) for page in range(vm.pages) if self.was_free(vm, page, counted)]
+                lost = fewest_pages(filter(used.isdisjoint, failures + free))
                 self.checked["pool pages taken back"] += in_pool
                 if lost > vm.pages - in_pool:
                     self.complain("P28", f"{vm} had {in_pool} of {vm.pages} pages in the pool when the host lost its disk "
-                                         f"at {loss['t']:.1f}, and {lost} were lost")
+                                         f"at {loss['t']:.1f}, and {lost} were lost or free")
 
     def check_quotas(self):
         """A tight VM sends batches of one kind of request, for different whole pages. So bounds on what it stores are known after each."""
@@ -208,6 +215,19 @@ class Verdict:
                 self.complain("P25", f"{hangup['node']} hung up on {vm.name} at {hangup['t']:.1f}")
         for reply in self.events["bad reply"]:
             self.complain("P7", f"{reply['node']} sent a reply that is not NBD's at {reply['t']:.1f}")
+
+    def check_starts(self) -> None:
+        """A host that is down excuses every wait, so its start must not take long. But in a new boot it must outlast its former lease."""
+        for boot in self.events["boot id"]:
+            if any(span.end < boot["t"] + LEASE_S for span in self.conditions.during(["down"], boot["node"], boot["t"], boot["t"])):
+                self.complain("P116", f"{boot['node']} rebooted at {boot['t']:.1f}, and served before its former lease had ended")
+        for span in (span for span in self.history.spans if span.kind == "down" and span.node in self.conditions.hosts):
+            starts, boots = ([event["t"] for event in self.events[kind] if event["node"] == span.node and span.start <= event["t"] <= span.end]
+                             for kind in ("start", "boot id"))
+            is_restored = any(loss["t"] < span.end for loss in self.events["etcd loss"]) and any(era < span.end for era in self.conditions.eras)
+            limit = STALL_S + (LEASE_WAIT_S if boots or is_restored else 0)
+            if starts and (took := self.conditions.longest_calm(span.node, starts[-1], min(span.end, self.history.end))) > limit:
+                self.complain("P24", f"{span.node} started at {starts[-1]:.1f}, and did not serve for {took} s in which it had nothing to wait for")
 
     def check_guests(self):
         for guest in self.events["guest"]:

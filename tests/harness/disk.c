@@ -7,6 +7,7 @@
 // SYNCS_LIE    if set, nothing ever counts as synced, which the campaign must notice.
 // DISK_HANGS   names a file. While that exists, no read and no sync ends.
 // DISK_FAILS   names a file. While that exists, every read fails.
+// DISK_MISREADS names a file. While that exists, one read in four has a wrong bit, but none in the same block within ten seconds.
 // NO_IO_URING  if set, the daemon gets no ring, whose reads this library would not see.
 
 #define _GNU_SOURCE
@@ -22,9 +23,10 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <time.h>
 #include <unistd.h>
 
-enum { kSector = 512, kLogHeader = 8, kEntryHeader = 16 };
+enum { kSector = 512, kBlock = 4096, kMostBlocks = 1 << 17, kLogHeader = 8, kEntryHeader = 16 };
 
 static pthread_mutex_t log_lock = PTHREAD_MUTEX_INITIALIZER;
 static int log_fd = -1;
@@ -34,7 +36,8 @@ static struct {
   _Atomic uint64_t writes, synced_writes, syncs;
 }* counts;
 
-__attribute__((constructor)) static void map_counts(void) {
+__attribute__((constructor)) static void set_up(void) {
+  srand(getpid());
   const int fd = open(getenv("DISK_COUNTS"), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
   syscall(SYS_ftruncate, fd, sizeof *counts);
   counts = mmap(NULL, sizeof *counts, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
@@ -135,6 +138,16 @@ static int sync_by(long call, int fd) {
 int fdatasync(int fd) { return sync_by(SYS_fdatasync, fd); }
 int fsync(int fd) { return sync_by(SYS_fsync, fd); }
 
+static void misread(const struct iovec* part, off_t offset, size_t length) {
+  static _Atomic time_t misread_at[kMostBlocks];
+  size_t at = rand() % length;
+  _Atomic time_t* last = &misread_at[(offset + at) / kBlock % kMostBlocks];
+  if (rand() % 4 || time(NULL) < *last + 10) return;
+  *last = time(NULL);
+  while (at >= part->iov_len) at -= part++->iov_len;
+  ((char*)part->iov_base)[at] ^= 1;
+}
+
 ssize_t preadv2(int fd, const struct iovec* parts, int count, off_t offset, int flags) {
   if ((is_on("DISK_HANGS") || is_on("DISK_FAILS")) && is_nvm(fd)) {
     if (flags & RWF_NOWAIT) {
@@ -147,7 +160,9 @@ ssize_t preadv2(int fd, const struct iovec* parts, int count, off_t offset, int 
       return -1;
     }
   }
-  return syscall(SYS_preadv2, fd, parts, count, offset, 0, flags);
+  const ssize_t length = syscall(SYS_preadv2, fd, parts, count, offset, 0, flags);
+  if (length > 0 && is_on("DISK_MISREADS") && is_nvm(fd)) misread(parts, offset, length);
+  return length;
 }
 
 ssize_t preadv(int fd, const struct iovec* parts, int count, off_t offset) { return preadv2(fd, parts, count, offset, 0); }

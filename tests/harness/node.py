@@ -96,12 +96,21 @@ class Node:
         wait_until(lambda: is_unlocked(runtime / "witness.lock"), "an etcd member's supervisor to end")
 
     def reboot(self):
-        """As far as a daemon can tell: its runtime folder and its shared memory are empty."""
+        """Its runtime folder and its shared memory are empty. Without change_boot_id(), a host is spared the wait for its lease."""
         self.wait_for_supervisor(runtime := self.configured_path("runtime"))
         for file in runtime.glob("witness*"):
             if marker := file.read_text().strip():
                 Path("/dev/shm", marker).unlink(missing_ok=True)
         empty_folder(runtime)
+
+    def change_boot_id(self) -> None:
+        """A host knows its boot by the file system of its runtime folder, too. This needs root, and a mount namespace of the test's own."""
+        self.release_runtime()
+        run("mount", "-t", "tmpfs", "-o", "mode=700", "run", self.configured_path("runtime"))
+
+    def release_runtime(self) -> None:
+        if self.configured_path("runtime").is_mount():
+            run("umount", "--lazy", self.configured_path("runtime"))
 
     def wipe(self):
         shutil.rmtree(self.data)

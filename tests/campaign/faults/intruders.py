@@ -15,10 +15,8 @@ from pathlib import Path
 
 from tests.campaign.cluster import GUEST_GROUP
 from tests.campaign.faults.common import WITH_NVM, both_ways, change_disk, fault, harm, start_in_any_order, stop
-from tests.campaign.history import MIB
+from tests.campaign.history import LEASE_WAIT_S, MIB
 from tests.campaign.tools import now, until
-
-LEASE_WAIT_S = 34  # A host that has moved waits so long before it serves.
 
 
 def must_not_serve(c, twin, promise, complaint):
@@ -47,6 +45,7 @@ def move(c, host):
     host.forget_old_disk()  # The runbook: a copy from before a move is refused like the old machine's disk.
     host.runtime = host.new_folder("run")
     host.configure(runtime=str(host.runtime))
+    host.change_boot_id()
     host.start(flags=["--take-over"])
     until(lambda: not host.down, 60 + LEASE_WAIT_S)
     time.sleep(2)

@@ -6,11 +6,10 @@ from random import Random
 
 from tests.campaign.clients import within
 from tests.campaign.faults.common import both_ways, fault, stop
-from tests.campaign.faults.intruders import LEASE_WAIT_S
-from tests.campaign.history import LEASE_S, READ
+from tests.campaign.history import LEASE_S, LEASE_WAIT_S, READ
 from tests.campaign.node import Node
 from tests.campaign.tools import now, until
-from tests.harness.node import copy_folder
+from tests.harness.node import copy_folder, empty_folder
 
 
 def cut_off(c, host: Node) -> contextlib.AbstractContextManager:
@@ -61,7 +60,10 @@ def cut_off_host_replaced(c, rng: Random, host: Node) -> bool:
             twin.kill()
             c.give_up("a move is stuck")
         c.cluster.expect("P116", not serves_a_new_client(c, host), f"{host.name} served a new client after its replacement did")
-        stop(c, host, reboot=True)
+        with host.state:  # The first machine is switched off.
+            stop(c, host)
+            c.load.kill_guest(host)
+            empty_folder(host.sockets)
         twin.kill()
     host.data, host.runtime, host.shim_files = twin.data, twin.runtime, twin.shim_files
     host.configure(data=str(host.data), runtime=str(host.runtime))

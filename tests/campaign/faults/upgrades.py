@@ -1,7 +1,10 @@
 """Planned changes of daemon: a reload, and the upgrade from the last release."""
 
 import contextlib
+import copy
+import shutil
 import signal
+import socket
 import time
 from random import Random
 
@@ -9,6 +12,7 @@ from tests.campaign.faults import processes
 from tests.campaign.faults.common import fault, stop
 from tests.campaign.node import Node
 from tests.campaign.tools import until
+from tests.harness.node import copy_folder
 from tests.harness.processes import TIERSWAP
 
 MISHAPS = ["none"] * 3 + ["old killed", "old paused", "new killed", "new paused", "two new"]
@@ -65,6 +69,32 @@ def reload_in_storm(c, rng: Random, host: Node) -> bool:
     with c.load.storm(host):
         time.sleep(rng.uniform(2, 4))
         return reload(c, rng, host)
+
+
+@fault(4, ["host"])
+def refused_reload(c, rng: Random, host: Node) -> bool:
+    """The new daemon's config has a mistake. The old one must serve on, and hang up on nobody."""
+    if host.down:
+        return False
+    successor, scratch = copy.copy(host), host.new_folder("mistake")
+    successor.config = shutil.copy(host.config, host.config.with_name("mistaken.toml"))
+    successor.argv = [*host.argv[:-1], successor.config]
+    with host.paused():
+        copy_folder(host.data, scratch / "copy")
+    other = rng.choice([other for other in c.cluster.all("host") if other is not host])
+    with socket.create_server((host.address, 0)) as taken:
+        port = "%s:%d" % taken.getsockname()
+        mistake = rng.choice([dict(listen=port), dict(metrics=port), dict(data=str(scratch / "copy")), dict(secret=str(other.configured_path("secret")))])
+        successor.configure(**mistake)
+        host.note(f"reload with {mistake}")
+        old, new = host.process, successor.spawn("--replace")
+        until(lambda: new.poll() is not None or old.poll() is not None, 60)
+    c.cluster.expect("P128", (old.poll(), new.poll()) == (None, 1),
+                     f"a reload of {host.name} with {mistake} ended with {old.poll()} and {new.poll()}: {host.last_words()}")
+    new.kill()
+    new.wait()
+    shutil.rmtree(scratch)
+    return True
 
 
 def expect_no_way_back(c, node: Node) -> None:

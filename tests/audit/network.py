@@ -10,8 +10,9 @@ ISOLATED = "AUDIT_OWN_NETWORK"
 
 
 def isolate(command):
-    """The command, run in new network and mount namespaces if that is permitted."""
-    wrapper = ["unshare", "--net", "--mount", "env", f"{ISOLATED}=1", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]
+    """The command, run in new namespaces if that is permitted. Then nothing outlives it."""
+    wrapper = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child",
+               "env", f"{ISOLATED}=1", "sh", "-c", 'ip link set lo up && "$@"; exit $?', "-"]
     trial = subprocess.run(["env", *wrapper, "nft", "list", "tables"], capture_output=True)
     return wrapper + command if trial.returncode == 0 else command
 

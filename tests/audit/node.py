@@ -3,8 +3,10 @@
 import contextlib
 import random
 import signal
+import subprocess
 import time
 
+from tests.audit import network
 from tests.harness import node
 from tests.harness.node import copy_folder
 from tests.harness.processes import Pid, is_stopped
@@ -16,6 +18,13 @@ class Node(node.Node):
         self.ports = [int(address.rpartition(":")[2]) for address in entry["addresses"]]
         self.old_data = self.data.with_name("old-" + self.data.name)
         self.old_runtime, self.tenants = {}, {}
+
+    def spawn(self, *words: str, **options: object) -> subprocess.Popen:
+        """Linux's autogroups divide busy cores among terminal sessions, so in a common one all nodes together would count as one process.
+
+        Without the namespaces, a node must stay where a signal to the audit reaches it.
+        """
+        return super().spawn(*words, start_new_session=network.can_cut(), **options)
 
     def stands_still(self):
         """Waits for every thread to stop."""

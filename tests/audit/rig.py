@@ -70,7 +70,8 @@ class Rig:
 
     def _record(self, name, *arguments):
         out = self.folder / f"{name}.jsonl"
-        self.recorders.append(subprocess.Popen([*module_command("tests.audit.record"), "--seconds=3600", "--out", out, *arguments]))
+        command = [*module_command("tests.audit.record"), "--seconds=3600", "--out", out, *arguments]
+        self.recorders.append(subprocess.Popen(command, start_new_session=network.can_cut()))  # See Node.spawn.
 
     def command(self, *words):
         return self.up.command(*words, check=False)

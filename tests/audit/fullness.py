@@ -14,7 +14,7 @@ from tests.audit.losses import SCRUB_S
 from tests.audit.memory import can_page
 from tests.audit.paging import await_filled
 from tests.audit.rig import MIB
-from tests.audit.stages import during, expect_no_refusal, pool_pages
+from tests.audit.stages import during, expect_no_refusal, expect_no_refusal_yet, pool_pages
 from tests.audit.stamps import PAGE
 
 FILE_MIB = 32
@@ -163,15 +163,23 @@ def strand_in_pool(rig, vm):
     rig.expect((seen := rig.vm(vm))["pool_bytes"] > seen["size_bytes"] / 2, f"too little is in the pool: {seen}")
 
 
+def fill(rig, vm: str) -> bool:
+    """Writes every page, but stops at the first error."""
+    pages = range(rig.vm(vm)["size_bytes"] // PAGE)
+    batches = (rig.each_page(vm, "write", pages[first:first + 32]) for first in pages[::32])
+    return not any(error for batch in batches for error, _ in batch.values())
+
+
 def uneven_hosts(rig):
-    """A host fills the pool and then frees most of its local pages. The other needs that part of the pool."""
+    """A host fills the pool, frees most of its local pages, and is restarted. The other needs that part of the pool."""
     start_uneven(rig)
     strand_in_pool(rig, "light")
+    during(rig.down("host/1"), 0)
     rig.load("heavy", options=OVERWRITES)
     with ThreadPoolExecutor(1) as threads:
-        writer = threads.submit(rig.each_page, "heavy", "write", patience_s=300)
+        writer, deadline = threads.submit(fill, rig, "heavy"), time.time() + 300
         crash_at_random(rig, 15)
-    writer.result()
+        writer.result(deadline - time.time())
     expect_no_refusal(rig)
 
 
@@ -222,8 +230,7 @@ def displace_copies(rig, host):
     rig.log.note("limit", vm="reader", pages=pages, began=began)
     rig.wait_for("every page to be resident", lambda: rig.noted("reader", "frames")[-1]["least"] == pages)
     add_disk(rig, "heavy", host, int(2.5 * ROOM) // page_cost("dense"), "dense")
-    batches = (rig.each_page("heavy", "write", range(first, first + 32)) for first in range(0, rig.vm("heavy")["size_bytes"] // PAGE - 32, 32))
-    if not any(error for batch in batches for error, _ in batch.values()):
+    if fill(rig, "heavy"):
         rig.load("heavy", options=OVERWRITES)
         crash_at_random(rig, 5)
     expect_no_refusal(rig)
@@ -246,7 +253,7 @@ def full_and_cut_off(rig):
                 time.sleep(2)
                 during(rig.down("host/0"), 0, 2)
             time.sleep(3)
-    expect_no_refusal(rig)
+    expect_no_refusal_yet(rig)
     during(rig.cut("host/*", "pool/*"), 14)
 
 

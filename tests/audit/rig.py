@@ -29,6 +29,7 @@ class Rig:
         self.log, self.nodes, self.uris = Log(folder / "rig.jsonl"), [], {}
         self.faults, self.complaints, self.cuts, self.recorders, self.up = [], [], [], [], None
         self.stopped = threading.Event()
+        self.last_checks = []  # Each is called with the rig, once the history is complete.
 
     def start(self, pool_nodes=4, pool_nvm="64MiB", host_nvm="8MiB", sharing="none", options=()):
         self.up = Cluster(scratch=self.folder, hosts=2, host_dram="1MiB", sharing=sharing, host_nvm=host_nvm, pool_nodes=pool_nodes,

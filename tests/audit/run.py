@@ -3,7 +3,8 @@
     python3 -m tests.audit.run [--jobs N] [--share K/N] [SCENARIO...]
 
 Exits with 1 if a scenario failed, otherwise with 77 if one was skipped, otherwise with 0. A scenario that had to leave
-out some of its faults or guests can still fail, but otherwise counts as skipped. So does one that fails only by its known bug.
+out some of its faults or guests can still fail, but otherwise counts as skipped. So does one that fails only by its known bug,
+which must show every time.
 """
 
 import argparse
@@ -39,8 +40,7 @@ NEED_ROOT = ("partitions", "broken_link", "missing_mount", "refused_across_a_cut
 NEED_GUESTS = ("copies_make_way", "copies_make_way_for_another_host")
 CUT_IF_ROOT = ("storm", "long_storm", "short")
 # Those that show one of the README's known issues, and the only complaints that it explains.
-KNOWN_BUGS = {"uneven_hosts": ("N942", r"refused: .*vm='heavy'|scenario: at [\d.]+: \d+ writes were refused"
-                                       r"|scenario: (?s:.*)in uneven_hosts\n +writer.result(?s:.*)heavy did not answer a write of each page")}
+KNOWN_BUGS = {"uneven_hosts": ("N942", r"refused: after \d\d+\.\d+ s: .*vm='heavy', op='write'|scenario: at [\d.]+: \d+ writes were refused")}
 PASSED, FAILED, SKIPPED = 0, 1, 77
 
 
@@ -62,6 +62,8 @@ def play(name):
         rig.expect(False, traceback.format_exc(limit=3) + str(rig.status()["problems"] if rig.nodes else ""))
     finally:
         rig.stop()
+    for last_check in rig.last_checks:
+        last_check(rig)
     (rig.folder / "faults.json").write_text(json.dumps(rig.faults, indent=1))
     history = assemble(read_events(sorted(rig.folder.glob("*.jsonl"))))
     complaints = rig.complaints + check(history, rig.faults)
@@ -70,6 +72,8 @@ def play(name):
         outcome, verdict = SKIPPED, f"skipped {name}, an expected failure: bug {bug} (see {rig.folder})"
     elif complaints:
         outcome, verdict = FAILED, f"FAILED  {name} (see {rig.folder})"
+    elif bug:
+        outcome, verdict = FAILED, f"FAILED  {name}: bug {bug} did not show; if it is fixed, take it out of KNOWN_BUGS and the README"
     elif left_out:
         outcome, verdict = SKIPPED, f"skipped {name} in part: it was played without {', and without '.join(left_out)}"
     else:

@@ -108,7 +108,12 @@ def retire(rig, name):
 
 
 def expect_no_refusal(rig):
-    """The checker takes short outages in a row for one long one. This is for outages that were all too short to cause one."""
+    """In the whole history, its conclusion included."""
+    rig.last_checks.append(expect_no_refusal_yet)
+
+
+def expect_no_refusal_yet(rig) -> None:
+    """The checker takes short outages in a row for one long one. This is for outages that were all too short to cause a refusal."""
     refused = [event for vm in ("rig", *rig.uris) for event in rig.noted(vm, "answer") if event["error"] == ENOSPC]
     rig.expect(not refused, f"{len(refused)} writes were refused, the first at {refused and refused[0]['at']}")
 

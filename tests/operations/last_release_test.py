@@ -259,10 +259,6 @@ class StoredPagesOfTheFirstRelease(StoredPages):
     def test_so_is_a_host(self) -> None:
         self.upgrade_late("host/0")
 
-    def trust_catalog_if_asked(self) -> None:
-        wait_until(lambda: self.cluster.status()["healthy"] or not self.cluster.command("host", "trust-catalog", 0, "--force", check=False).returncode,
-                   self.cluster.logs)
-
     def power_off(self, *names: str) -> None:
         self.cluster.kill(*names)
         for name in names:
@@ -276,7 +272,7 @@ class StoredPagesOfTheFirstRelease(StoredPages):
         for name in "host/0", "pool/1":
             self.cluster.wipe(name)
         self.start_this_build(*self.names[1:])
-        self.trust_catalog_if_asked()
+        self.vouch_for_the_earlier_catalog()  # It has never heard the whole pool in etcd's first era, and all of that has rebooted.
         self.wait_whole()
         self.assertGreaterEqual(self.readable_pages(), in_pool)
 
@@ -291,7 +287,7 @@ class StoredPagesOfTheFirstRelease(StoredPages):
         for name, disk in old_disks.items():
             self.cluster.roll_back(name, disk)
         self.cluster.restart(*old_disks)
-        self.trust_catalog_if_asked()
+        self.vouch_for_the_earlier_catalog()  # etcd has had a cold start, and names no witness that could vouch.
         self.wait_whole()
         self.assertGreaterEqual(self.readable_pages(), in_pool)
 

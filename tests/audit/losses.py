@@ -12,6 +12,7 @@ from tests.audit.excuses import MOST_RECORDS_IN_A_BLOCK, pool_is_whole
 from tests.audit.stages import discard_when_asked, during, lose_host_with, pool_pages, populate, retire, serves, sweep
 from tests.audit.stamps import PAGE
 
+LEASE_S = 30
 SCRUB_S = 95  # A pool node rests for a minute between passes, and a pass takes up to 16 s.
 
 
@@ -106,6 +107,24 @@ def reboots(rig):
         with rig.down(node.name, "rollback"):
             node.reboot()
         rig.heal()
+
+
+def new_boots(rig):
+    """In a new boot, a host waits until its former lease has ended. Its daemon and the pool fail meanwhile, which costs no pool page."""
+    populate(rig)
+    for do, second, target in ("kill", "kill", "host/0"), ("rollback", "kill", "host/0"), ("wipe", "wipe", "pool/1"), ("rollback", "reboot", "pool/*"):
+        rig.keep_disks("host/0")
+        with rig.down("host/0", do, spares=pool_pages(rig, "cold")) as (host,):
+            host.reboot()
+            host.change_boot_id()
+        with rig.fault("await", [host]):
+            lease_end = time.time() + LEASE_S
+            rig.expect(not serves(rig.uris["cold"], 10), f"host/0 served at once after a {do} and a reboot")
+            during(rig.down(target, second), 0.5, 0)
+            rig.expect(not serves(rig.uris["cold"], lease_end - time.time()), "host/0 served before its former lease had ended")
+            rig.expect(serves(rig.uris["cold"], 2 * LEASE_S), "host/0 did not serve after that")
+        rig.heal()
+        rig.each_page("cold", "read")
 
 
 def drain(rig):

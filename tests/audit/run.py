@@ -36,7 +36,7 @@ SCENARIOS = {name: function for module in SUBJECTS
              for name, function in vars(module).items()
              if inspect.isfunction(function) and function.__module__ == module.__name__
              and list(inspect.signature(function).parameters) == ["rig"]}
-NEED_ROOT = ("partitions", "broken_link", "missing_mount", "refused_across_a_cut", "retired_while_cut_off", "full_and_cut_off")
+NEED_ROOT = ("partitions", "broken_link", "missing_mount", "refused_across_a_cut", "retired_while_cut_off", "full_and_cut_off", "new_boots")
 NEED_GUESTS = ("copies_make_way", "copies_make_way_for_another_host")
 CUT_IF_ROOT = ("storm", "long_storm", "short")
 # Those that show one of the README's known issues, and the only complaints that it explains.
@@ -81,6 +81,7 @@ def play(name):
     print(f"{verdict}, {time.time() - started:.0f} s: {report(history, rig.faults, complaints)}")
     if not complaints and "AUDIT_KEEP" not in os.environ:
         for node in rig.nodes:
+            node.release_runtime()
             while f" {node.data} " in Path("/proc/self/mounts").read_text():
                 subprocess.run(["umount", node.data], check=True)
         shutil.rmtree(rig.folder)

@@ -1,6 +1,7 @@
 """A client that notes each request before it is sent, and each answer after it came."""
 
 import json
+import math
 import threading
 import time
 from urllib.parse import parse_qsl, urlparse
@@ -10,7 +11,7 @@ from tests.audit.stamps import PAGE, PER_PAGE, SECTOR
 from tests.harness.nbd_client import READ, TRIM, WRITE, NbdClient, export_name
 
 COMMANDS = {"read": READ, "write": WRITE, "zero": WRITE, "trim": TRIM}
-PATIENCE_S = 90
+PATIENCE_S, DEPTH = 90, 32
 
 
 def dial(uri):
@@ -52,11 +53,13 @@ class Client:
             self.wire.socket.close()
         self.wire = None
 
-    def perform(self, requests, walk_away=False):
-        """Sends them all at once. Returns (error, what was read) for each; the error is None without an answer."""
+    def perform(self, requests, walk_away=False, depth=math.inf):
+        """Keeps `depth` of them under way. Returns (error, what was read) for each; the error is None without an answer."""
         sent, answers = {}, {}
         try:
             for request in requests:
+                if len(sent) - len(answers) == depth:
+                    self._receive(sent, answers)
                 self._send(request, sent)
             while len(answers) < len(sent) and not walk_away:
                 self._receive(sent, answers)
@@ -88,10 +91,10 @@ class Client:
         size = self.connect(lambda: time.time() > deadline)
         waiting = list(range(size) if pages is None else pages)
         while waiting and time.time() < deadline and self.connect(lambda: time.time() > deadline):
-            batch = waiting[:32]
-            results = self.perform([(op, page * PER_PAGE, PER_PAGE) for page in batch])
+            batch = waiting[:8 * DEPTH if op == "read" else DEPTH]  # A damaged page is tried for 2 s, and must not hold up the next reads.
+            results = self.perform([(op, page * PER_PAGE, PER_PAGE) for page in batch], depth=DEPTH)
             answers.update((page, result) for page, result in zip(batch, results) if result[0] is not None)
-            waiting[:32] = [page for page in batch if page not in answers]
+            waiting[:len(batch)] = [page for page in batch if page not in answers]
         self.disconnect()
         if waiting or not size:
             raise TimeoutError(f"{self.vm} did not answer a {op} of each page within {patience_s} s")

@@ -17,11 +17,12 @@ from pathlib import Path
 
 from tests.campaign.campaign import Campaign
 from tests.campaign.clients import Disk, Guest, within
+from tests.campaign.conditions import NOTICE_S, STALL_S
 from tests.campaign.faults.common import both_ways, change_disk, pool_pages_held_still, stop
 from tests.campaign.faults.intruders import PUT_SEGMENT, READ_LEDGER, call, calls, checksummed, field
 from tests.campaign.faults.signers import refusal_in, serial, signed_request
 from tests.campaign.faults.thieves import GRANT, spare_key
-from tests.campaign.history import LEASE_WAIT_S, MIB, PAGE, READ, TRIM, WRITE, Vm
+from tests.campaign.history import LEASE_S, LEASE_WAIT_S, MIB, PAGE, READ, TRIM, WRITE, Vm
 from tests.campaign.node import address_of
 from tests.campaign.tools import now, until
 from tests.harness.node import copy_folder
@@ -161,6 +162,25 @@ def without_the_pool(s):
     reads = s.each(cold, READ)
     s.expect("P10", outcomes(reads).get("ok", 0) >= in_pool and not any(read.error for read in reads if read.page in refused),
              f"the pages of refused overwrites outlive the host's disk: {outcomes(reads)}, with {in_pool} in the pool")
+
+
+@scene()
+def reads_need_a_lease(s: Stage) -> None:
+    vm = s.full_vm("v", 64)
+    with contextlib.closing(Disk(s.cluster, vm)) as reader:
+        reader.dial()
+        s.each(vm, WRITE, [0])
+        renewed = now()
+        with s.cut(both_ways([s.host], s.pool + s.etcd)):
+            cut, reads = now(), []
+            while now() < cut + LEASE_S + 5:
+                reads += [] if reader.pending else [reader.send(READ, 0, 8)]
+                reader.pump(0.1)
+                time.sleep(0.05)
+            last = max(read.sent for read in reads if read.error == 0)
+            s.expect("P134", last > renewed + LEASE_S - NOTICE_S, f"a host that is cut off reads local pages for {last - cut:.1f} s")
+            s.expect("P134", last < cut + LEASE_S and reader.pending, "and then lets even a connected client wait")
+        s.expect("P24", until(lambda: reader.pump(0.1) or reads[-1].error == 0, STALL_S), "until the cut has healed")
 
 
 @scene()
@@ -571,7 +591,10 @@ def general_power_cut(s: Stage) -> None:
 
 @scene(pool_nodes=2, pool_mib=256)
 def puts_without_permits(s: Stage) -> None:
-    """The scene is the daemon of a new host. It sends more than fits on the link between two pool nodes, while the second is paused."""
+    """The scene is the daemon of a new host. It sends more than fits on the link between two pool nodes, while the second's disk hangs.
+
+    A pause would not do: after 0.4 s it can cost a heartbeat, and puts are then rightly refused.
+    """
     def ask(node, epoch: int, number: int, body: bytes = b"") -> None:
         reply = call(sender, node, signed_request(sender, sender.number, epoch, number, body))
         assert not refusal_in(reply), refusal_in(reply)
@@ -579,7 +602,7 @@ def puts_without_permits(s: Stage) -> None:
     def refusals_of_puts(first: int, fenced: bool) -> Counter:
         bodies = (field(1, serial(1, first + count)) + checksummed(os.urandom(MIB), 2) + field(4, 1) for count in range(48))
         puts = [signed_request(sender, sender.number, 1, PUT_SEGMENT, body) for body in bodies]
-        with ThreadPoolExecutor(1) as threads, s.pool[1].paused():
+        with ThreadPoolExecutor(1) as threads, s.pool[1].sick_disk("hung"):
             replies = threads.submit(calls, sender, s.pool[0], puts)
             time.sleep(0.7)
             if fenced:

@@ -4,7 +4,8 @@
 or for a lease to end. `end` is when the node was started again, the network healed, the damage of a misread was undone, or (for a corrupt
 pool node) its scrub had passed. "pool" lists the pool's nodes at the time. A cut names what lies beyond it in "others", as patterns.
 A fault of a host may add "spares": {VM: pages}, the pages known to be in the pool. A corruption of more than one block adds "pages",
-the most records that the damaged bytes can hold.
+the most records that the damaged bytes can hold. A `roll call` of etcd's members is a time after their restore in which too few pool nodes
+can be heard for etcd to count.
 """
 
 import itertools

@@ -204,6 +204,9 @@ class Rig:
             self.cuts = self.cuts[:-len(pairs)]
             network.apply(self.nodes, self.cuts)
 
-    def keep_disks(self, patterns):
+    def keep_disks(self, patterns: str, at_once: bool = False) -> None:
+        """Copies of etcd's disks that were not taken `at_once` can betray that they are old."""
         for node in self.find(patterns):
-            node.keep_disk()
+            node.keep_disk(resume=not at_once)
+        for node in self.find(patterns) if at_once else ():
+            node.signal(signal.SIGCONT)

@@ -264,7 +264,7 @@ def hide_newest_catalog(rig, do, and_then):
     with ExitStack() as last, ExitStack() as crash:
         with rig.down("pool/2"):
             time.sleep(1)
-            rig.keep_disks("etcd/*")
+            rig.keep_disks("etcd/*", at_once=True)
             node.keep_disk()
             rig.expect(saved(rig.each_page("cold", "write", range(64))), "no pool page was overwritten")
             time.sleep(RECORDED_S)
@@ -274,6 +274,7 @@ def hide_newest_catalog(rig, do, and_then):
             with rig.down("etcd/*", "rollback") as members:
                 for member in members:
                     member.reboot()  # Then none can tell that its disk is old.
+            last.enter_context(rig.fault("roll call", members))
         and_then(node)
         if node not in rig.nodes:  # It was retired, so the pool has one node left until pool/1 is back.
             last.enter_context(rig.fault("kill", [node]))

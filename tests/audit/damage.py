@@ -5,11 +5,12 @@ import random
 import struct
 import time
 from collections import defaultdict
+from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 from errno import EIO
 
 from tests.audit.excuses import MOST_RECORDS_IN_A_BLOCK
-from tests.audit.stages import pool_pages, populate, rewrite_into_pool, serves, sweep
+from tests.audit.stages import pool_pages, populate, rewrite_into_pool, serves, sweep, trust_catalog_when_asked
 from tests.audit.stamps import PAGE, SECTOR
 
 
@@ -52,10 +53,17 @@ class Disk:
         self.journal = [{start - start % PAGE for start in copies} for copies in frames(self.contents)]
         self.superblocks = [0, PAGE, len(self.contents) - PAGE]
 
-    def data_blocks(self):
+    def _full_blocks(self) -> list[int]:
         other = set(self.superblocks).union(*self.journal)
         return [start for start in range(0, len(self.contents), PAGE)
                 if start not in other and self.contents[start + PAGE - 64:start + PAGE] != bytes(64)]
+
+    def record_log_blocks(self) -> list[int]:
+        """They are known by the padding before the checksum that ends each sector."""
+        return [start for start in self._full_blocks() if self.contents[start + PAGE - 72:start + PAGE - 8] == bytes(64)]
+
+    def data_blocks(self):
+        return sorted(set(self._full_blocks()).difference(self.record_log_blocks()))
 
     def damage(self, blocks):
         with open(self.path, "r+b", buffering=0) as file:
@@ -175,8 +183,7 @@ def damage_that_passes(rig):
         sweep(rig)
 
 
-def recovery_through_damage(rig):
-    """The host loses its disk while much of every pool disk reads wrong. Once that has passed, all its pool pages are back, with no operator."""
+def lose_host_beside_misreads(rig, choose_blocks: Callable[[Disk], Iterable[int]]) -> None:
     populate(rig)
     rig.end_guests()
     spares = rewrite_into_pool(rig, "cold")
@@ -184,13 +191,26 @@ def recovery_through_damage(rig):
         with rig.down("host/0", "wipe", spares=spares), rig.down("pool/*") as nodes:
             disks = list(map(Disk, nodes))
             for disk in disks:
-                disk.damage(block for block in disk.data_blocks() if random.random() < 0.5)
+                disk.damage(choose_blocks(disk))
         time.sleep(25)
         with rig.paused("pool/*"):
             time.sleep(0.2)
             for disk in disks:
                 disk.undo()
         time.sleep(1)
+
+
+def recovery_through_damage(rig):
+    """The host loses its disk while much of every pool disk reads wrong. Once that has passed, all its pool pages are back, with no operator."""
+    lose_host_beside_misreads(rig, lambda disk: (block for block in disk.data_blocks() if random.random() < 0.5))
+    rig.each_page("cold", "read")
+
+
+def recovery_through_damaged_record_logs(rig):
+    lose_host_beside_misreads(rig, Disk.record_log_blocks)
+    if not serves(rig.uris["cold"], 20):
+        rig.expect(False, "host/0 needs an order, although the damage has passed")
+        trust_catalog_when_asked(rig)
     rig.each_page("cold", "read")
 
 

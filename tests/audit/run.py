@@ -40,7 +40,8 @@ NEED_ROOT = ("partitions", "broken_link", "missing_mount", "refused_across_a_cut
 NEED_GUESTS = ("copies_make_way", "copies_make_way_for_another_host")
 CUT_IF_ROOT = ("storm", "long_storm", "short")
 # Those that show one of the README's known issues, and the only complaints that it explains.
-KNOWN_BUGS = {"uneven_hosts": ("N942", r"refused: after \d\d+\.\d+ s: .*vm='heavy', op='write'|scenario: at [\d.]+: \d+ writes were refused")}
+KNOWN_BUGS = {"uneven_hosts": ("N942", r"refused: after \d\d+\.\d+ s: .*vm='heavy', op='write'|scenario: at [\d.]+: \d+ writes were refused"),
+              "recovery_through_damaged_record_logs": ("N1881", r"scenario: at [\d.]+: host/0 needs an order, although")}
 PASSED, FAILED, SKIPPED = 0, 1, 77
 
 

@@ -3,6 +3,7 @@
 import re
 import unittest
 
+from tests.audit.run import KNOWN_BUGS
 from tests.harness.known_bugs import known_bug
 from tests.harness.processes import ROOT
 
@@ -30,6 +31,7 @@ class KnownIssues(unittest.TestCase):
     def test_they_are_the_marked_bugs_and_those_that_say_why_they_have_no_test(self) -> None:
         sources = [file for folder in ("src", "lab", "tests") for file in (ROOT / folder).rglob("*_test.[cp][cy]")]
         marked = {name.lower() for file in sources for name in re.findall(r'known_bug\(\s*"([^"]+)"', file.read_text())}
+        marked |= {name.lower() for name, _ in KNOWN_BUGS.values()}
         _, _, issues = (ROOT / "README.md").read_text().partition("## Known issues")
         self.assertEqual({name.lower() for name in re.findall(r"(?m)^\| ([\w ]+) \|.*\| `[^|]+\|$", issues)}, marked)
 

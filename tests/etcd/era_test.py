@@ -2,10 +2,12 @@
 
 import http.client
 import json
+import os
 import ssl
 from contextlib import closing
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 from tests.etcd.etcd_member_test import MEMBERS, EtcdTest
 from tests.harness.processes import wait_until
@@ -104,12 +106,13 @@ class SoleMember(EraTest):
 
     def test_no_node_is_answered_until_the_era_has_begun(self) -> None:
         self.era()
-        admin, host = self.cluster.dir / "keys/admin", self.cluster.config("host/0").with_suffix("")
-        # This keeps etcd from taking any write.
-        self.assertIn("NOSPACE", self.post(admin, "maintenance/alarm", '{"action": "ACTIVATE", "memberID": 1, "alarm": "NOSPACE"}'))
-        self.reboot("etcd/0")
+        host = self.cluster.config("host/0").with_suffix("")
+        for number in range(30):  # These keep etcd from taking any write, once its limit is lower.
+            wait_until(lambda: self.etcdctl("etcd/0", "put", f"filler/{number}", "x" * 100_000).returncode == 0, self.cluster.logs)
+        with mock.patch.dict(os.environ, ETCD_QUOTA_BACKEND_BYTES=str(2 << 20)):
+            self.reboot("etcd/0")
         wait_until(lambda: "NOSPACE" in self.etcdctl("etcd/0", "alarm", "list").stdout, self.cluster.logs)
         self.assertIn("yet to begin a new era", self.post(host, "kv/range", "{}"))
-        self.etcdctl("etcd/0", "alarm", "disarm")
+        wait_until(lambda: self.etcdctl("etcd/0", "del", "--prefix", "filler/").returncode == 0, self.cluster.logs)
         self.era()
         self.assertIn("may only read", self.post(host, "kv/range", "{}"))

@@ -342,10 +342,10 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [Y3](1103-y3-plugged-display-ends-the-guest.md) | Plugging in a display ends a paged guest | Fixed |
 | [Y4](1104-y4-forced-removal-leaves-qemu-hanging.md) | A forced removal of a swap disk leaves its QEMU hanging | Fixed |
 | [Y5](1105-y5-migration-fills-a-swap-disks-quota.md) | A migration fills a busy swap disk's quota | Open |
-| [Y6](1106-y6-exited-guests-use-up-the-budget.md) | Beside a stopped guest, each guest that exits takes its memory with it | Open |
-| [Y7](1107-y7-a-newcomer-gets-no-memory.md) | Beside a stopped guest, a full host admits a guest and gives it nothing | Open |
+| [Y6](1106-y6-exited-guests-use-up-the-budget.md) | Beside a stopped guest, each guest that exits takes its memory with it | Fixed |
+| [Y7](1107-y7-a-newcomer-gets-no-memory.md) | Beside a stopped guest, a full host admits a guest and gives it nothing | Fixed |
 | [Y8](1108-y8-after-restart-stopped-borrower-starves-its-lender.md) | After a restart, a stopped borrower starves its lender | Open |
-| [Y9](1109-y9-swap-rate-makes-start-wait-for-etcd-without-end.md) | A swap rate makes a start wait for etcd without end | Open |
+| [Y9](1109-y9-swap-rate-makes-start-wait-for-etcd-without-end.md) | A swap rate makes a start wait for etcd without end | Fixed |
 | [Y10](1110-y10-domain-sets-anothers-swap-rate.md) | A domain sets the swap rate of another user's VM | Fixed |
 | [Y11](1111-y11-another-user-gets-hot-pages.md) | Another user is given a guest's hot pages | Fixed |
 | [Y12](1112-y12-a-restart-closes-the-socket-folder.md) | A restart or reload under the unit ends the guests that arrive during it | Fixed |
@@ -420,11 +420,11 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [K7](1307-k7-fuse-answers-the-read-back-from-a-cache.md) | A FUSE file system can answer the read-back from a cache | Fixed |
 | [K8](1308-k8-an-old-etcd-renews-a-replaced-hosts-lease.md) | An old etcd renews the lease of a replaced host without a pool | Open |
 | [K9](1309-k9-a-daemon-that-is-put-back-is-not-found-out.md) | A daemon that is put back with its machine is never found out | Open |
-| [K10](1310-k10-migration-succeeds-although-its-target-has-lost-pages.md) | A migration succeeds although its target has lost pages | Open |
+| [K10](1310-k10-migration-succeeds-although-its-target-has-lost-pages.md) | A migration succeeds although its target has lost pages | Fixed |
 | [K11](1311-k11-an-old-disk-gives-up-current-pages.md) | A host on an old disk gives up local pages that are still current | Open |
 | [K12](1312-k12-a-power-loss-and-a-bad-sector-undo-a-swap-out.md) | A power loss and a bad sector undo an acknowledged swap-out | Fixed |
 | [K13](1313-k13-pool-rm-counts-outdated-copies.md) | `pool rm` counts copies that have missed a refill | Open |
-| [K14](1314-k14-guests-of-the-first-release.md) | A guest that 0.1.0 started lacks two later safeguards | Open |
+| [K14](1314-k14-guests-of-the-first-release.md) | A guest that 0.1.0 started lacks two later safeguards | Fixed |
 | [K15](1315-k15-a-marker-of-the-first-release-confirms-an-old-disk.md) | A marker of 0.1.0 confirms an old disk of the same length | Fixed |
 | [K16](1316-k16-one-dead-node-after-a-power-cut.md) | After a general power cut, one dead pool node keeps every host from serving | Open |
 | [K17](1317-k17-an-old-disk-after-a-cold-start-needs-an-order.md) | After a cold start of etcd, a host with an old disk waits for an order | Open |
@@ -435,17 +435,20 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [K22](1322-k22-the-simulated-operator-gives-up-a-removal.md) | A moved host waits for a pool node that the simulated operator never retires | Not a bug of the product |
 | [K24](1324-k24-a-drain-waits-in-a-full-pool.md) | A drain waits for room although a like node has joined | Open |
 | [K26](1326-k26-an-overwrite-in-flight-gets-no-answer.md) | An overwrite that is in flight when etcd fails gets no answer | Open |
-| [K27](1327-k27-hardware-memory-error-in-guests-notes-ends-daemon.md) | A hardware memory error in a guest's notes ends the daemon | Open |
-| [K32](1332-k32-recovered-disk-believes-holder-of-another-disk.md) | A recovered disk believes a holder of another disk | Open |
-| [K33](1333-k33-daemon-in-another-pid-namespace-takes-holder-for-dead.md) | A daemon in another PID namespace takes a holder for dead | Open |
-| [K35](1335-k35-silent-callers-keep-metrics-port-busy.md) | Silent callers keep a metrics port busy | Open |
+| [K27](1327-k27-hardware-memory-error-in-guests-notes-ends-daemon.md) | A hardware memory error in a guest's notes ends the daemon | Fixed |
+| [K32](1332-k32-recovered-disk-believes-holder-of-another-disk.md) | A recovered disk believes a holder of another disk | Fixed |
+| [K33](1333-k33-daemon-in-another-pid-namespace-takes-holder-for-dead.md) | A daemon in another PID namespace takes a holder for dead | Fixed |
+| [K35](1335-k35-silent-callers-keep-metrics-port-busy.md) | Silent callers keep a metrics port busy | Fixed |
 | [K36](1336-k36-a-member-named-for-loopback-listens-everywhere.md) | A member named `localhost.` listens on every address | Fixed |
 | [K37](1337-k37-a-forged-slot-drops-anothers-cached-page.md) | A forged slot takes another VM's page out of DRAM | Open |
-| [K38](1338-k38-unread-answers-outlast-a-revocation.md) | A thief's unread answers keep the rightful node from etcd | Open |
+| [K38](1338-k38-unread-answers-outlast-a-revocation.md) | A thief's unread answers keep the rightful node from etcd | Fixed |
 | [K40](1340-k40-a-backed-host-is-refused.md) | A host is refused in its reserved room, beside one that overbooks | Open |
 | [K45](1345-k45-a-majority-of-the-pool-is-not-enough.md) | Writes are refused without etcd, although three pool nodes of five are up | Open |
 | [K50](1350-k50-a-forgotten-name-is-given-out-again.md) | After a restore of etcd, another host can take a living VM's name | Open |
 | [K52](1352-k52-no-lease-shows-only-while-a-client-waits.md) | `status` shows a missing lease only while a client waits | Open |
+| [K80](1380-k80-two-failures-that-did-not-repeat.md) | A migration test failed once, and one count of lost pages was one too high | Fixed |
+| [K81](1381-k81-the-audit-starves-on-busy-cores.md) | The audit's scenarios time out on busy cores | Fixed |
+| [K83](1383-k83-two-checks-of-the-campaign-fail-now-and-then.md) | Two checks of the campaign fail now and then | Fixed |
 | [K90](1390-k90-a-half-removed-vm-keeps-dead-segments.md) | Dead segments stay after the last VM is removed | Open |
 | [K104](1404-k104-a-late-member-is-killed-at-its-first-log.md) | A late member that is killed as it makes its first log never starts | Fixed |
 | [K108](1408-k108-a-suspended-node-trusts-an-old-answer.md) | A suspended pool node trusts an old answer | Fixed |
@@ -492,7 +495,15 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1595](1595-n1595-a-real-time-thread-stalls-every-eviction.md) | A busy real-time thread stalls every eviction | Open |
 | [N1596](1596-n1596-a-late-fault-on-a-moving-page-ends-the-guest.md) | A late fault on a page that is being moved ends the guest | Fixed |
 | [N1597](1597-n1597-a-paged-domain-sets-a-swap-disks-rate.md) | A paged domain sets the swap rate of another user's swap disk | Fixed |
-| [N1598](1598-n1598-a-memory-guest-waits-for-stuck-workers.md) | A memory guest waits for workers that a hung drive holds | Open |
+| [N1598](1598-n1598-a-memory-guest-waits-for-stuck-workers.md) | A memory guest waits for workers that a hung drive holds | Fixed |
 | [N1599](1599-n1599-a-waiting-removal-is-half-visible.md) | A removal that waits for a hung drive is half visible | Open |
 | [N1650](1650-n1650-old-denials-make-a-moved-page-lost.md) | Old denials make a page that has moved count as lost | Fixed |
 | [N1651](1651-n1651-pool-rm-counts-dead-members.md) | `pool rm` counts dead members among the two that must remain | Fixed |
+| [N1800](1800-n1800-a-moving-page-is-taken-for-a-hole.md) | On Linux 6.1, a page that the kernel is moving is taken for a hole | Fixed |
+| [N1801](1801-n1801-a-hot-plug-at-the-limit-on-threads.md) | Paged memory ends a process that is at its limit on threads | Fixed |
+| [N1860](1860-n1860-a-new-host-needs-an-order-after-an-old-restore.md) | A new host needs an order long after a restore | Open |
+| [N1881](1881-n1881-misread-record-logs-need-an-order.md) | Passing damage to three record logs makes a host wait for an order | Open |
+| [N1900](1900-n1900-a-copy-is-blamed-for-earlier-evictions.md) | A test blames a copy for earlier evictions | Fixed |
+| [N1901](1901-n1901-one-misread-cuts-etcds-log.md) | One misread cuts the end off etcd's log | Fixed |
+| [N1902](1902-n1902-etcds-check-never-reads-the-drive.md) | A member's periodic check never reads its drive | Fixed |
+| [N1903](1903-n1903-a-slow-check-keeps-a-member-out.md) | A slow check keeps a lagging member out for ever | Fixed |

@@ -15,7 +15,7 @@ A full etcd takes no writes until somebody clears its alarm, but it answers read
 
 With the operator's key, `status` also asks each member for its alarms, and reports a full one under ETCD_DOWN. The runbook has the commands that make room and clear the alarm.
 
-Each member's supervisor also looks for the alarm once a second. It then drops old values and rewrites its database, and ends the alarm once that has halved. A database that is mostly current values, or an external etcd, still needs the runbook.
+Each member's supervisor also looks for the alarm once a second. It then drops old values and rewrites its database, and ends the alarm once that takes under half of etcd's limit. A database that is mostly current values, or an external etcd, still needs the runbook.
 
 ## Test
 
@@ -27,7 +27,7 @@ One more request to each member in `status`. With a host's key or the scheduler'
 
 ## What failed
 
-The first supervisor rewrote its database only if etcd said that under half of it was in use. In two runs of three it never ended the alarm.
+The first supervisor rewrote its database only if etcd said that under half of it was in use. In two runs of three it never ended the alarm. The second waited for its own database to halve. An independent tester (a model) showed that members with small ones then never end a dead member's alarm; see `space_alarm_test`.
 
 ## Attack
 

@@ -4,7 +4,6 @@
 
 #include "etcd/await_task.h"
 #include "etcd/tuning.h"
-#include "io/linux/etcd_requests.h"
 
 namespace tierswap {
 namespace {
@@ -13,7 +12,6 @@ namespace asio = boost::asio;
 using nlohmann::json;
 
 constexpr unsigned kHttpOk = 200;
-constexpr const char* kRangePath = "/v3/kv/range";
 
 // An answer opens with a flat header, which names the member. The rest is the same text on each,
 // and is not parsed, since a list of all VMs would hold up every other request.
@@ -25,6 +23,19 @@ json revision_of(const std::string& answer) {
   json opening = json::parse(answer.substr(0, answer.find('}') + 1) + '}', nullptr,
                              /*allow_exceptions=*/false);
   return opening.is_object() ? opening["header"]["revision"] : json();
+}
+
+// Revision zero is the newest. The answer is empty after a failure.
+Task<std::string> read(EtcdPeer& member, const EtcdRead& keys, json revision) {
+  json request = keys.to_json();
+  request["revision"] = std::move(revision);
+  HttpAnswer answer =
+      co_await member.etcd().post("/v3/kv/range", request.dump(), tuning::kProxyIoTimeout);
+  co_return answer.status == kHttpOk ? std::move(answer.body) : "";
+}
+
+bool agree(const std::string& one, const std::string& other) {
+  return !one.empty() && contents_of(one) == contents_of(other);
 }
 
 }  // namespace
@@ -44,21 +55,11 @@ Task<bool> AnswerCheck::check(const ProxyRules::Request& request, std::string an
   const std::optional<EtcdSwap> swap = EtcdSwap::parse(request.body);
   const std::optional<EtcdRead> keys = swap ? EtcdRead{swap->key} : EtcdRead::parse(request.body);
   if (!keys) co_return false;
-  json read = keys->to_json();
-  read["revision"] = revision_of(answer);
   if (swap) {  // Each member has decided it by its own database, so what it has left is compared.
-    json local = read;
-    local["serializable"] = true;
-    HttpAnswer left =
-        co_await members_.back().etcd().post(kRangePath, local.dump(), tuning::kProxyIoTimeout);
-    if (left.status != kHttpOk) co_return false;
-    answer = std::move(left.body);
+    answer = co_await read(members_.back(), *keys, revision_of(answer));
+    if (answer.empty()) co_return false;
   }
-  co_return co_await anyone_vouches(read.dump(), std::move(answer));
-}
-
-Task<bool> AnswerCheck::anyone_vouches(std::string read, std::string own) {
-  Poll poll{std::move(read), std::move(own), Signal(loop_)};
+  Poll poll{*keys, std::move(answer), Signal(loop_)};
   Scope asking;
   const size_t first = preferred_;
   for (size_t asked = 0; asked < members_.size() && !poll.is_confirmed; ++asked) {
@@ -70,16 +71,21 @@ Task<bool> AnswerCheck::anyone_vouches(std::string read, std::string own) {
 }
 
 Task<> AnswerCheck::ask(size_t member, Poll& poll) {
-  const bool agrees = co_await vouches(members_[member], poll.read, poll.own);
+  const bool agrees = co_await vouches(members_[member], poll.keys, poll.own);
   if (agrees) preferred_ = member;
   poll.is_confirmed |= agrees;
   poll.answered.notify();
 }
 
-Task<bool> AnswerCheck::vouches(EtcdPeer& member, const std::string& read, const std::string& own) {
-  if (&member != &members_.back()) {
-    const HttpAnswer other = co_await member.etcd().post(kRangePath, read, tuning::kProxyIoTimeout);
-    co_return other.status == kHttpOk&& contents_of(other.body) == contents_of(own);
+Task<bool> AnswerCheck::vouches(EtcdPeer& member, const EtcdRead& keys, const std::string& own) {
+  if (EtcdPeer& self = members_.back(); &member != &self) {
+    const std::string newest = co_await read(member, keys, 0);
+    if (agree(newest, own)) co_return true;
+    if (newest.empty()) co_return false;
+    // The keys may have changed since. Then this member has taken those changes too.
+    const std::string earlier = co_await read(member, keys, revision_of(own));
+    const std::string later = co_await read(self, keys, revision_of(newest));
+    co_return agree(earlier, own) && agree(later, newest);
   }
   const HttpAnswer list =
       co_await member.etcd().post("/v3/cluster/member/list", "{}", tuning::kProxyIoTimeout);

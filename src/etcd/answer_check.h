@@ -2,11 +2,12 @@
 // two checks of the disk. The authorizing proxy owns it, and only that loop's thread may use it.
 //
 // Every answer has needed a quorum, so a second member is there to be asked unless this one is the
-// only voter. It must hold the same under the request's keys, at the answer's revision.
+// only voter. It must hold the same under the request's keys.
 #pragma once
 
 #include "etcd/https_proxy.h"
 #include "etcd/peer.h"
+#include "io/linux/etcd_requests.h"
 #include "io/signal.h"
 
 namespace tierswap {
@@ -21,16 +22,15 @@ class AnswerCheck {
 
  private:
   struct Poll {
-    std::string read;
-    std::string own;  // This member's answer to it.
+    EtcdRead keys;
+    std::string own;  // This member's answer.
     Signal answered;
     bool is_confirmed = false;
   };
 
   Task<bool> check(const ProxyRules::Request& request, std::string answer);
-  Task<bool> anyone_vouches(std::string read, std::string own);
   Task<> ask(size_t member, Poll& poll);
-  Task<bool> vouches(EtcdPeer& member, const std::string& read, const std::string& own);
+  Task<bool> vouches(EtcdPeer& member, const EtcdRead& keys, const std::string& own);
 
   LinuxLoop& loop_;
   std::vector<EtcdPeer> members_;  // This one is the last.

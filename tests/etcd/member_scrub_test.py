@@ -37,28 +37,40 @@ class Scrub(raft_gate_test.BusyMemberTest):
         self.cluster.restart("etcd/0")
         self.assert_answers("etcd/0", VALUE)
 
-    def ask_as_a_host(self, method: str, request: object) -> tuple[int, str] | None:
-        with suppress(OSError), closing(connect(self.cluster, "etcd/0", self.cluster.config("host/0").with_suffix(""))) as line:
+    def ask_as_a_host(self, member: str, method: str, request: object) -> str:
+        with suppress(OSError), closing(connect(self.cluster, member, self.cluster.config("host/0").with_suffix(""))) as line:
             line.request("POST", f"/v3/kv/{method}", json.dumps(request))
-            answer = line.getresponse()
-            return answer.status, answer.read().decode()
-        return None
+            return str(line.getresponse().read().decode())
+        return "no answer"
 
-    def test_a_database_that_goes_bad_between_two_checks_misleads_no_node(self) -> None:
-        key = {"key": encoded(f"/tierswap/{tomllib.loads(self.cluster.config('host/0').read_text())['cluster']}/owned/host/0/probe")}
+    def key(self) -> dict[str, object]:
+        return {"key": encoded(f"/tierswap/{tomllib.loads(self.cluster.config('host/0').read_text())['cluster']}/owned/host/0/probe")}
 
-        def swap(test: dict[str, object], value: str) -> str:
-            return str(self.ask_as_a_host("txn", {"compare": [key | test], "success": [{"request_put": key | {"value": encoded(value)}}]}))
+    def swap(self, member: str, expected: str | None, value: str) -> str:
+        test: dict[str, object] = {"target": "VALUE", "value": encoded(expected)} if expected else {"target": "CREATE", "create_revision": 0}
+        return self.ask_as_a_host(member, "txn", {"compare": [self.key() | test], "success": [{"request_put": self.key() | {"value": encoded(value)}}]})
 
-        def read() -> str:
-            return str(self.ask_as_a_host("range", key))
+    def read(self, member: str) -> str:
+        return self.ask_as_a_host(member, "range", self.key())
 
-        wait_until(lambda: swap({"target": "CREATE", "create_revision": 0}, "genuine") and encoded("genuine") in read(), self.cluster.logs)
+    def damage_a_hosts_record(self) -> None:
+        self.cluster.kill("host/0")
+        wait_until(lambda: self.swap("etcd/0", None, "genuine") and encoded("genuine") in self.read("etcd/0"), self.cluster.logs)
         wait_until(lambda: b"genuine" in self.database("etcd/0").read_bytes(), "etcd to write its database")
         self.wait_for_a_check("etcd/0")
         flip_a_bit(self.database("etcd/0"), b"genuine")
-        self.assertNotIn(encoded("genuind"), read())
-        self.assertNotIn("succeeded", swap({"target": "VALUE", "value": encoded("genuind")}, "next"))
+
+    def test_a_database_that_goes_bad_between_two_checks_misleads_no_node(self) -> None:
+        self.damage_a_hosts_record()
+        self.assertNotIn(encoded("genuind"), self.read("etcd/0"))
+        self.assertNotIn("succeeded", self.swap("etcd/0", "genuind", "next"))
+
+    def test_nor_does_one_that_has_missed_a_swap_by_a_passing_misread(self) -> None:
+        self.damage_a_hosts_record()
+        wait_until(lambda: self.swap("etcd/1", "genuine", "next") and encoded("next") in self.read("etcd/1"), self.cluster.logs)
+        self.read("etcd/0")  # It has then applied the swap.
+        flip_a_bit(self.database("etcd/0"), b"genuind")
+        self.assertNotIn(encoded("genuine"), self.read("etcd/0"))
 
     @known_bug("X25", "answered from the damage", is_race=True)
     def test_a_database_that_goes_bad_between_two_checks_does_not_answer(self) -> None:

@@ -1,6 +1,7 @@
 #include "attach/protocol.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <linux/sockios.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
@@ -76,8 +77,9 @@ Result<Request> receive_hello(const Fd& socket) {
   const Hello& hello = request.hello;
   if (length != sizeof hello || hello.magic != Hello::kMagic) {
     return fail(Code::invalid,
-                "unknown hello: this daemon speaks only version 3 of the attach protocol; use the "
-                "same tierswap for guest and daemon");
+                fmt::format("unknown hello: this daemon speaks only version {} of the attach "
+                            "protocol; use the same tierswap for guest and daemon",
+                            Hello::kMagic.back()));
   }
   if ((message.header.msg_flags & MSG_CTRUNC) != 0) {
     return fail(Code::unreachable, "the host daemon could not take the guest's descriptors");

@@ -183,7 +183,7 @@ TEST_F(MemoryEndpointTest, ASmallerGuestIsNotChargedForItsPredecessorsPages) {
 TEST_F(MemoryEndpointTest, RefusesAnOldHello) {
   RawGuest old(kPages);
   old.hello.magic.back() = '2';
-  EXPECT_THAT(old.attach(socket_).error().message, HasSubstr("version 3"));
+  EXPECT_THAT(old.attach(socket_).error().message, HasSubstr("version 4"));
 }
 
 TEST_F(MemoryEndpointTest, RefusesWrongDescriptors) {

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "base/deferred.h"
 #include "base/size.h"
@@ -144,8 +145,9 @@ class Endpoint final : public MemoryEndpoint {
     Guest guest{link.socket, memory, {loop_, backend_, memory, memory.limits()}, can_be_released};
     guest_ = &guest;
     const Deferred detach([this] { guest_ = nullptr; });
-    std::ifstream hot(hot_pages_path(path_), std::ios::binary);
-    guest.pager.expect_hot(Bytes(std::istreambuf_iterator(hot), {}));
+    std::ostringstream hot;  // Unlike an iterator, this does not throw if a read fails.
+    hot << std::ifstream(hot_pages_path(path_), std::ios::binary).rdbuf();
+    guest.pager.expect_hot(std::move(hot).str());
     ::unlink(hot_pages_path(path_).c_str());
     Scope watching;
     watching.spawn(await_hang_up(guest, link.watch));

@@ -49,7 +49,7 @@ class Console:
     def type(self, line):
         print(line, file=self._keyboard, flush=True)
 
-    def expect(self, text):
+    def expect(self, text, patience_s=3 * PATIENCE_S):
         """Returns the next line with this text in it."""
 
         def next_match():
@@ -62,11 +62,11 @@ class Console:
                     return line
             assert not ended, f"QEMU ended before '{text}':\n{self._console()}"
 
-        return wait_until(next_match, lambda: f"'{text}':\n{self._console()}", 3 * PATIENCE_S)
+        return wait_until(next_match, lambda: f"'{text}':\n{self._console()}", patience_s)
 
-    def shell(self, command):
+    def shell(self, command, patience_s=3 * PATIENCE_S):
         self.type(f"{command}; echo status $?")
-        assert self.expect("status ").endswith("status 0"), self._console()
+        assert self.expect("status ", patience_s).endswith("status 0"), self._console()
 
 
 class LinuxGuest(Console):

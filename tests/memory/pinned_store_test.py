@@ -1,6 +1,7 @@
 """Stores that reach a guest's RAM through pinned pages, as a debugger's do, outlast evictions."""
 
 import ctypes
+import math
 import os
 import random
 import shutil
@@ -78,8 +79,9 @@ class PinnedStores(unittest.TestCase):
         return machine
 
     def check_on_oldest_kernel(self, suite: str) -> None:
+        """On a busy machine, each emulated move can take a fifth of a second. So only the job's own limit bounds the wait."""
         machine = self.boot_oldest_kernel()
-        machine.shell(f"/unit_tests --gtest_brief=1 --gtest_filter='{suite}.*' >log 2>&1; tail -20 log; grep -q 'PASSED.* 1 test' log")
+        machine.shell(f"/unit_tests --gtest_brief=1 --gtest_filter='{suite}.*' >log 2>&1; tail -20 log; grep -q 'PASSED.* 1 test' log", math.inf)
 
     def test_a_pin_is_found_on_the_oldest_kernel_too(self) -> None:
         self.check_on_oldest_kernel("PinnedStore")

@@ -501,6 +501,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1651](1651-n1651-pool-rm-counts-dead-members.md) | `pool rm` counts dead members among the two that must remain | Fixed |
 | [N1800](1800-n1800-a-moving-page-is-taken-for-a-hole.md) | On Linux 6.1, a page that the kernel is moving is taken for a hole | Fixed |
 | [N1801](1801-n1801-a-hot-plug-at-the-limit-on-threads.md) | Paged memory ends a process that is at its limit on threads | Fixed |
+| [N1802](1802-n1802-an-unreadable-hint-ends-the-daemon.md) | A list of hot pages that cannot be read ends the daemon | Fixed |
 | [N1860](1860-n1860-a-new-host-needs-an-order-after-an-old-restore.md) | A new host needs an order long after a restore | Open |
 | [N1881](1881-n1881-misread-record-logs-need-an-order.md) | Passing damage to three record logs makes a host wait for an order | Open |
 | [N1900](1900-n1900-a-copy-is-blamed-for-earlier-evictions.md) | A test blames a copy for earlier evictions | Fixed |

@@ -93,8 +93,12 @@ class TlsListener final : public Listener {
       if (handshakes_.size() == tuning::kMaxPendingHandshakes) {
         handshakes_.extract(handshakes_.begin()).mapped()->give_up("too many callers at once");
       }
-      TlsStream stream(Tcp::socket(loop_.context(), protocol_, caller.release()),
-                       keys_->context().native_handle());
+      Result<Tcp::socket> socket = adopt_socket(loop_.context(), protocol_, std::move(caller));
+      if (!socket) {
+        log_refusal(socket.error());
+        continue;
+      }
+      TlsStream stream(std::move(*socket), keys_->context().native_handle());
       const auto handshake = std::make_shared<TlsHandshake>(
           std::move(stream),
           [this, id, weak = std::weak_ptr(acceptor_)](Result<TlsStream> secured) {

@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "io/linux/fd.h"
 
 namespace tierswap {
 
@@ -64,6 +65,15 @@ class TlsSession {
   uint64_t batch_bytes_;
 };
 
+inline Result<boost::asio::ip::tcp::socket> adopt_socket(boost::asio::io_context& context,
+                                                         boost::asio::ip::tcp protocol, Fd fd) {
+  boost::asio::ip::tcp::socket socket(context);
+  if (boost::system::error_code refusal; socket.assign(protocol, fd.get(), refusal))
+    return fail(Code::unreachable, "epoll takes no more descriptors: " + refusal.message());
+  fd.release();
+  return socket;
+}
+
 class TlsStream : public TlsSession {
  public:
   TlsStream(boost::asio::ip::tcp::socket socket, SSL_CTX* context,
@@ -97,7 +107,10 @@ class TlsStream : public TlsSession {
     boost::system::error_code error;
     const auto protocol = socket_.local_endpoint(error).protocol();
     if (error) return fail(Code::unreachable, error.message());
-    socket_ = boost::asio::ip::tcp::socket(context, protocol, socket_.release());
+    Fd released(socket_.release(error));
+    auto moved = adopt_socket(context, protocol, std::move(released));
+    if (!moved) return fail(moved);
+    socket_ = std::move(*moved);
     return {};
   }
 

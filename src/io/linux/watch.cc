@@ -1,5 +1,7 @@
 #include "io/linux/watch.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 
@@ -8,17 +10,35 @@ namespace tierswap {
 using Stream = boost::asio::posix::stream_descriptor;
 
 struct Watch::Descriptor : std::enable_shared_from_this<Descriptor> {
-  Descriptor(LinuxLoop& loop, int fd) : stream(loop.context(), fd) {}
+  Descriptor(LinuxLoop& loop, int fd) : loop(loop), fd(fd), stream(loop.context()) {}
   ~Descriptor() { stream.release(); }
 
   Future<> wait(Stream::wait_type condition) {
     const Promise<> ready;
-    stream.async_wait(condition, [ready, alive = weak_from_this()](boost::system::error_code) {
-      if (!alive.expired()) ready.set();
-    });
+    begin(condition, ready);
     return ready.future();
   }
 
+  // The kernel refuses a descriptor if it is short of memory, or this user has too many watched.
+  void begin(Stream::wait_type condition, const Promise<>& ready) {
+    if (boost::system::error_code refusal; !stream.is_open() && stream.assign(fd, refusal)) {
+      if (!std::exchange(was_refused, true))
+        spdlog::warn("waiting until epoll takes another descriptor: {}", refusal.message());
+      loop.at(loop.now() + kRetryDelay, [condition, ready, alive = weak_from_this()] {
+        if (const auto self = alive.lock()) self->begin(condition, ready);
+      });
+      return;
+    }
+    stream.async_wait(condition, [ready, alive = weak_from_this()](boost::system::error_code) {
+      if (!alive.expired()) ready.set();
+    });
+  }
+
+  static constexpr Duration kRetryDelay = 250ms;
+
+  LinuxLoop& loop;
+  int fd;
+  bool was_refused = false;
   Stream stream;
 };
 

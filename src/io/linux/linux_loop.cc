@@ -161,8 +161,8 @@ Future<> LinuxLoop::offload(Callback work) {
   if (!state_->workers) {
     const auto cores = static_cast<size_t>(SpareCores::this_machine().usable);
     const size_t by_cores = std::clamp(cores, tuning::kMinWorkers, tuning::kMaxWorkers);
-    state_->workers.emplace(*this, state_->worker_count > 0 ? state_->worker_count : by_cores);
-    state_->workers->relieve_stuck_threads();
+    state_->workers.emplace(*this, state_->worker_count > 0 ? state_->worker_count : by_cores,
+                            /*grows=*/true);
   }
   Promise<> done;
   Future<> future = done.future();

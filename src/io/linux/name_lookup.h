@@ -24,4 +24,9 @@ struct NameLookup : std::enable_shared_from_this<NameLookup> {
   bool is_resolving = false;
 };
 
+// Looks a name up on another thread. The answer always comes from the loop.
+void look_up(
+    const boost::asio::any_io_executor& executor, const Address& address,
+    std::function<void(boost::system::error_code, NameLookup::Resolver::results_type)> answer);
+
 }  // namespace tierswap

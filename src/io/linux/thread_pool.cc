@@ -6,7 +6,8 @@
 
 namespace tierswap {
 
-ThreadPool::ThreadPool(LinuxLoop& loop, size_t threads) : loop_(loop), usual_threads_(threads) {
+ThreadPool::ThreadPool(LinuxLoop& loop, size_t threads, bool grows)
+    : loop_(loop), grows_(grows), usual_threads_(threads) {
   const std::scoped_lock lock(mutex_);
   if (const Result<> grown = grow_to(threads); !grown)
     spdlog::warn("started only {} of {} threads: {}", live_threads_, threads,
@@ -20,7 +21,7 @@ Result<> ThreadPool::grow_to(size_t threads) {
     try {
       worker.thread = std::jthread([this, &worker] { serve(worker); });
     } catch (const std::system_error& error) {
-      if (live_threads_ == 0) throw;
+      if (live_threads_ == 0 && !grows_) throw;
       return fail(Code::no_space, error.what());
     }
     worker.has_ended = false;
@@ -68,8 +69,8 @@ void ThreadPool::watch(std::optional<uint64_t> begun_before) {
   const std::scoped_lock lock(mutex_);
   may_watch_ = jobs_.empty();
   if (may_watch_) return;
-  if (begun_ == begun_before)
-    std::ignore = grow_to(std::min(2 * live_threads_, tuning::kMaxWorkersBesideStuckOnes));
+  const size_t doubled = std::min(2 * live_threads_, tuning::kMaxWorkersBesideStuckOnes);
+  if (begun_ == begun_before) std::ignore = grow_to(std::max(usual_threads_, doubled));
   loop_.at(loop_.now() + tuning::kStuckWorkersTime, [this, begun = begun_] { watch(begun); });
 }
 

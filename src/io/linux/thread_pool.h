@@ -20,16 +20,16 @@ class ThreadPool {
   using Job = std::move_only_function<Callback()>;
 
   // Starts all the threads now, so that they inherit the priority and the cores of the loop. At a
-  // limit on threads it makes do with fewer, and throws only if it gets none.
-  ThreadPool(LinuxLoop& loop, size_t threads);
+  // limit on threads it makes do with fewer.
+  //
+  // If it `grows`, the loop starts more for the jobs that wait, while all are stuck or there is
+  // none. That loop must run nothing once the pool has been destroyed. Any other pool throws if it
+  // gets no thread.
+  ThreadPool(LinuxLoop& loop, size_t threads, bool grows = false);
   ~ThreadPool();
 
   void run(Job job);                 // Only the loop may call it.
   void run_detached(Callback work);  // Any thread may call it. The loop is not told of its end.
-
-  // From now on, while all threads are stuck, the loop starts more for the jobs that wait. Call it
-  // before any job, and only if the loop runs nothing once the pool has been destroyed.
-  void relieve_stuck_threads() { may_watch_ = true; }
 
  private:
   struct Worker {
@@ -45,6 +45,7 @@ class ThreadPool {
   Job next_job(Worker& worker);
 
   LinuxLoop& loop_;
+  const bool grows_;
   std::atomic<size_t> queued_ = 0;
   std::atomic<Time> last_finished_;
   std::atomic<bool> should_spin_ = false;
@@ -57,7 +58,7 @@ class ThreadPool {
   size_t usual_threads_;
   size_t live_threads_ = 0;
   uint64_t begun_ = 0;
-  bool may_watch_ = false;  // It is to watch for stuck threads, and does not at present.
+  bool may_watch_ = grows_;  // It is to watch for stuck threads, and does not at present.
   bool closing_ = false;
 
   std::list<Worker> workers_;  // One that has ended may still be notified, so it is used again.

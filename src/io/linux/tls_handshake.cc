@@ -5,6 +5,7 @@
 
 #include <boost/asio/ssl/error.hpp>
 
+#include "io/linux/name_lookup.h"
 #include "io/linux/tls_context.h"
 #include "io/linux/tuning.h"
 
@@ -50,17 +51,16 @@ void TlsHandshake::dial(const Address& address) {
     set_timeout(tuning::kTcpConnectTimeout, "no answer");
     connect({results.begin(), results.end()});
   };
-  const std::string port = std::to_string(address.port);
   // Host names are resolved on one thread. An IP address must not wait there behind a slow lookup.
-  const auto resolver = std::make_shared<Tcp::resolver>(stream_.socket().get_executor());
+  const auto executor = stream_.socket().get_executor();
   error_code is_name;
-  const auto results = resolver->resolve(address.host, port, Tcp::resolver::numeric_host, is_name);
+  const auto results = Tcp::resolver(executor).resolve(address.host, std::to_string(address.port),
+                                                       Tcp::resolver::numeric_host, is_name);
   if (!is_name) return found(results);
-  resolver->async_resolve(
-      address.host, port, Tcp::resolver::numeric_service,
-      [this, self = shared_from_this(), resolver, found](error_code error, const auto& results) {
-        if (!failed(error)) found(results);
-      });
+  look_up(executor, address,
+          [this, self = shared_from_this(), found](error_code error, const auto& results) {
+            if (!failed(error)) found(results);
+          });
 }
 
 // Asio's own loop over addresses gives no chance to set an option on each new socket.

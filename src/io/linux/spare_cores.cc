@@ -29,7 +29,7 @@ double usable_cores() {
 // but includes many that have just gone to sleep.
 Duration idle_time() {
   cpu_set_t allowed{};
-  ::sched_getaffinity(::getpid(), sizeof allowed, &allowed);
+  if (::sched_getaffinity(::getpid(), sizeof allowed, &allowed) != 0) return {};
   Duration total{};
   for (const auto& [core, time] : idle_times()) {
     if (CPU_ISSET(core, &allowed)) total += time;

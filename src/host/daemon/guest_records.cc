@@ -5,6 +5,7 @@
 
 #include "host/daemon/tuning.h"
 #include "host/pager/memory_endpoint.h"
+#include "io/linux/folder.h"
 
 namespace tierswap {
 namespace {
@@ -55,12 +56,14 @@ void GuestRecords::note_changes(const pb::VmLimits& changes) const {
 
 void GuestRecords::sweep(const std::set<std::string>& vms) const {
   const fs::file_time_type now = fs::file_time_type::clock::now();
-  std::error_code ignored;
-  for (const std::string& vm : vms) fs::last_write_time(file_of(vm), now, ignored);
-  for (const fs::directory_entry& file : fs::directory_iterator(folder_, ignored)) {
-    if (file.path().filename().native().starts_with(kPrefix) &&
-        file.last_write_time(ignored) < now - tuning::kGuestRecordLifetime) {
-      fs::remove(file, ignored);
+  std::error_code error;
+  for (const std::string& vm : vms) fs::last_write_time(file_of(vm), now, error);
+  const auto files = list_folder(folder_);
+  if (!files) return;
+  for (const fs::path& file : *files) {
+    if (file.filename().native().starts_with(kPrefix) &&
+        fs::last_write_time(file, error) < now - tuning::kGuestRecordLifetime && !error) {
+      fs::remove(file, error);
     }
   }
 }

@@ -15,6 +15,7 @@
 #include "format/checksum.h"
 #include "host/daemon/tuning.h"
 #include "host/nbd/pause_note.h"
+#include "io/linux/folder.h"
 
 namespace tierswap {
 namespace {
@@ -54,11 +55,12 @@ fs::path spare_note_stem(const fs::path& config_file) {
 }
 
 // Only this user's count.
-std::vector<fs::path> spare_notes(const fs::path& config_file) {
+Result<std::vector<fs::path>> spare_notes(const fs::path& config_file) {
   const fs::path stem = spare_note_stem(config_file);
+  const auto files = list_folder(stem.parent_path());
+  if (!files) return fail(files);
   std::vector<fs::path> notes;
-  std::error_code ignored;
-  for (const fs::path& file : fs::directory_iterator(stem.parent_path(), ignored)) {
+  for (const fs::path& file : *files) {
     struct stat about{};
     if (file.native().starts_with(stem.native()) && ::lstat(file.c_str(), &about) == 0 &&
         S_ISREG(about.st_mode) && about.st_uid == ::geteuid()) {
@@ -88,11 +90,12 @@ Result<> write_note(const fs::path& note, const fs::path& folder) {
 }
 
 Result<> write_note_beside(const fs::path& config_file, const fs::path& folder) {
-  const std::vector<fs::path> former = spare_notes(config_file);
+  const auto former = spare_notes(config_file);
   Result<> noted = write_note(note_beside(config_file), folder);
   if (!noted) noted = add_spare_note(config_file, folder);
   if (!noted) return noted;
-  for (const fs::path& note : former) ::unlink(note.c_str());
+  if (!former) return fail(former);
+  for (const fs::path& note : *former) ::unlink(note.c_str());
   return {};
 }
 
@@ -149,7 +152,9 @@ pb::VmSockets paths_with_stem(const fs::path& folder, const std::string& stem) {
 Result<> check_former_folder(const HostConfig& config, const fs::path& noted) {
   std::error_code ignored;
   if (fs::equivalent(noted, config.socket_folder(), ignored)) return {};
-  for (const fs::path& file : fs::directory_iterator(noted, ignored)) {
+  const auto files = list_folder(noted);
+  if (!files) return failed_with(files, Code::not_found) ? Result<>() : fail(files);
+  for (const fs::path& file : *files) {
     const std::string vm = vm_part(file);
     if (!is_of_host(vm, OwnerId{config.id})) continue;
     if (const std::optional<std::string> user = user_without_sockets(paths_with_stem(noted, vm))) {
@@ -172,9 +177,10 @@ pb::VmSockets socket_paths(const fs::path& folder, const pb::VmSpec& vm) {
 }
 
 Result<> check_socket_folder(const HostConfig& config, const fs::path& config_file) {
-  std::vector<fs::path> notes = spare_notes(config_file);
-  notes.insert(notes.end(), {note_beside(config_file), note_on_disk(config)});
-  for (const fs::path& note : notes) {
+  auto notes = spare_notes(config_file);
+  if (!notes) return fail(notes);
+  notes->insert(notes->end(), {note_beside(config_file), note_on_disk(config)});
+  for (const fs::path& note : *notes) {
     if (Result<> unused = check_former_folder(config, folder_named_in(note)); !unused)
       return unused;
   }
@@ -274,8 +280,10 @@ void VmSockets::begin_closing(const std::string& vm) {
 void VmSockets::remove_stale_files(OwnerId owner) const {
   std::set<std::string> in_use;
   for (const auto& [name, entry] : vms_) in_use.insert(vm_part(entry.paths.nbd()));
+  const auto files = list_folder(config_.socket_folder());
+  if (!files) return spdlog::warn("{}", files.error().message);
   std::error_code ignored;
-  for (const fs::path& file : fs::directory_iterator(config_.socket_folder(), ignored)) {
+  for (const fs::path& file : *files) {
     const std::string vm = vm_part(file);
     if (!is_of_host(vm, owner) || in_use.contains(vm)) continue;
     if (is_held_by_guest(file)) {
@@ -290,8 +298,9 @@ void VmSockets::remove_stale_files(OwnerId owner) const {
 // A VM that does not come back, or cannot be opened, is marked only here. A disk's export repeats a
 // mark that fails here, and stays closed if it fails again.
 Result<> VmSockets::turn_away_arrivals(OwnerId owner) const {
-  std::error_code error;
-  for (const fs::path& file : fs::directory_iterator(config_.socket_folder(), error)) {
+  const auto files = list_folder(config_.socket_folder());
+  if (!files) return fail(Code::io, files.error().message);
+  for (const fs::path& file : *files) {
     const std::string vm = vm_part(file);
     if (!is_of_host(vm, owner)) continue;
     const pb::VmSockets paths = paths_with_stem(config_.socket_folder(), vm);
@@ -299,7 +308,6 @@ Result<> VmSockets::turn_away_arrivals(OwnerId owner) const {
     if (file == attach::guard_path(paths.memory()) && ::unlink(file.c_str()) != 0)
       return fail_errno("cannot remove " + file.string());
   }
-  if (error) return fail_errno("cannot list " + config_.socket_folder().string(), error.value());
   return {};
 }
 

@@ -11,6 +11,7 @@
 #include <random>
 
 #include "io/linux/fd.h"
+#include "io/linux/folder.h"
 
 namespace tierswap {
 namespace {
@@ -91,17 +92,20 @@ std::string file_that_names(const Fd& note) {
 
 // Removes every earlier note of this file, since a restored copy of the file would name one and so
 // confirm an old disk. It also removes the notes that deleted clusters have left behind.
-void remove_stale_notes(const std::string& own_file) {
+Result<> remove_stale_notes(const std::string& own_file) {
+  const auto entries = list_folder(kSharedMemory);
+  if (!entries) return fail(entries);
   std::error_code ignored;
-  for (const fs::directory_entry& entry : fs::directory_iterator(kSharedMemory, ignored)) {
-    const std::string name = entry.path().filename();
+  for (const fs::path& entry : *entries) {
+    const std::string name = entry.filename();
     if (!name.starts_with(kPrefix)) continue;
     const std::string file = file_that_names(open_note(name).value_or(Fd()));
     if (file.empty()) continue;
     const bool is_old =
-        entry.last_write_time(ignored) < fs::file_time_type::clock::now() - kLeastAgeToRemove;
+        fs::last_write_time(entry, ignored) < fs::file_time_type::clock::now() - kLeastAgeToRemove;
     if (file == own_file || (is_old && name_in(file) != name)) ::shm_unlink(name.c_str());
   }
+  return {};
 }
 
 std::string full_path(const fs::path& file) {
@@ -113,7 +117,7 @@ Result<Fd> create_note(const fs::path& file) {
   const std::string path = full_path(file);
   if (path.size() >= sizeof(Note::named_in))
     return fail(Code::invalid, "the runtime folder's path is too long");
-  remove_stale_notes(path);
+  if (const Result<> removed = remove_stale_notes(path); !removed) return fail(removed);
   std::random_device random;
   const std::string name =
       fmt::format("{}{:08x}{:08x}{:08x}", kPrefix, random(), random(), random());

@@ -1,6 +1,6 @@
 # N1599: A removal that waits for a hung drive is half visible
 
-Found by an independent tester (a model) of the fix for N1593. **Open.**
+Found by an independent tester (a model) of the fix for N1593.
 
 ## How it showed
 
@@ -9,12 +9,16 @@ Meanwhile `vm show` said that the VM was removed, although `vm ls` listed it and
 
 ## Cause
 
-From reading. Only the VM's stuck thread closes its connections. And `VmSockets` forgets the VM as the removal begins, which `check_open` takes for its end.
+Only the VM's stuck thread closes its connections. And `VmSockets` forgets the VM as the removal begins, which `check_open` takes for its end.
 
-## The fix left to try
+## Fix
 
-Shut the sockets down from the shard's loop, and keep the VM's entry, marked as closing, until its threads have ended.
+The shard's loop shuts a client's socket down as it stops serving it. And `check_open` says of a VM that is still closing that its removal waits for the drive.
 
 ## Test
 
-`HungDrive.test_its_removal_hangs_up_on_an_idle_client` and `test_it_is_not_called_removed_while_the_removal_waits` are expected to fail.
+`HungDrive.test_its_removal_hangs_up_on_an_idle_client` and `test_it_is_not_called_removed_while_the_removal_waits`.
+
+## Cost
+
+One system call for each connection.

@@ -13,7 +13,6 @@ import unittest
 from tests.harness.cluster import Cluster
 from tests.harness.drive import Drive, needs_drives
 from tests.harness.idle_qemu import QEMU, IdleQemu
-from tests.harness.known_bugs import known_bug
 from tests.harness.nbd_client import PAGE, READ, TRIM, NbdClient, header
 from tests.harness.processes import PATIENCE_S, TIERSWAP, wait_until
 
@@ -122,13 +121,11 @@ class HungDrive(unittest.TestCase):
         wait_until(lambda: not os.path.exists(clients), "the removal to begin")
         return removal
 
-    @known_bug("N1599", "an idle client is still connected")
     def test_its_removal_hangs_up_on_an_idle_client(self) -> None:
         idle = self.enterContext(NbdClient(self.uri))
         self.begin_to_remove_a_stuck_disk()
         self.assertTrue(select.select([idle.socket], [], [], 10)[0], "an idle client is still connected")
 
-    @known_bug("N1599", "it is called removed too early")
     def test_it_is_not_called_removed_while_the_removal_waits(self) -> None:
         self.begin_to_remove_a_stuck_disk()
         self.assertNotIn("was removed", self.cluster.command("vm", "show", "web", check=False).stderr, "it is called removed too early")

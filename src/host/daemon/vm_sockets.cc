@@ -313,7 +313,12 @@ Result<> VmSockets::turn_away_arrivals(OwnerId owner) const {
 
 Result<> VmSockets::check_open(const std::string& vm) const {
   const auto found = vms_.find(vm);
-  if (found == vms_.end()) return fail(Code::not_found, "the VM was removed meanwhile");
+  if (closing_.contains(vm)) {
+    return fail(
+        Code::unreachable,
+        fmt::format("VM {} is being removed, which waits for its last requests to the drive", vm));
+  }
+  if (found == vms_.end()) return fail(Code::not_found, "the VM's removal has begun meanwhile");
   if (!found->second.front_ends) return fail(found->second.front_ends);
   return {};
 }

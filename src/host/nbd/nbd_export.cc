@@ -1,6 +1,7 @@
 #include "host/nbd/nbd_export.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 
 #include <thread>
 
@@ -87,6 +88,8 @@ class Export final : public NbdExport {
   Task<> serve(DiskClients::Connection client) {
     ++connections_;
     const Deferred uncount([this] { --connections_; });
+    // The VM's thread shares the socket, and cannot close it while it waits for the drive.
+    const Deferred hang_up([&] { ::shutdown(client.socket->get(), SHUT_RDWR); });
     std::optional<nbd::ClientSocket> socket(std::in_place, shard_, client.socket->get());
     DiskClients::Role role{};
     if (!co_await negotiate(*socket, client, role)) co_return;

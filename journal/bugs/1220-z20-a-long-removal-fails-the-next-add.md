@@ -12,7 +12,13 @@ Found by an independent tester (a model), on real processes.
 
 ## Fix
 
-Open. None was tried. Discard in the background, or free more pages with each commit.
+Open. The refusal now names the change that holds the turn, as in "removing VM large". No fix was built.
+
+Freeing more pages with each commit would hold up faults, and a larger VM would bring the bug back. What is left to try is to free the pages outside the turn, in both `HostControl` and `Admission`. Then:
+
+- several removals can be unfinished at a restart, and `finish_removal` must finish all;
+- a change of the same name, or one that fits only once the pages are free, must still wait;
+- a drain, which waits for the change under way, must not take a removal's end for that.
 
 ## Test
 

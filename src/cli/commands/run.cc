@@ -186,8 +186,8 @@ struct Outcome {
 };
 
 // A command that does not map the RAM in time is killed, so that it does not run unpaged.
-Outcome supervise(const std::vector<std::string>& command, ReportPipe& pipe,
-                  const std::optional<std::string>& arrival) {
+Result<Outcome> supervise(const std::vector<std::string>& command, ReportPipe& pipe,
+                          const std::optional<std::string>& arrival) {
   sigset_t awaited;
   sigset_t before;
   ::sigemptyset(&awaited);
@@ -200,7 +200,7 @@ Outcome supervise(const std::vector<std::string>& command, ReportPipe& pipe,
   const bool adopts = own_children().empty() && ::getpid() != 1;
   if (adopts) ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   const pid_t child = ::fork();
-  ensure(child >= 0, "a process can be started");
+  if (child < 0) return fail_errno("cannot start a process for " + command[0]);
   if (child == 0) run_as_child(command, arrival, before);
   pipe.writer = Fd();
 
@@ -214,7 +214,7 @@ Outcome supervise(const std::vector<std::string>& command, ReportPipe& pipe,
     if (number == SIGALRM && !mapped_ram && !pipe.is_patient()) {
       std::set<pid_t> spared = adopts ? std::set<pid_t>() : own_children();
       spared.erase(child);
-      return {.timed_out = true, .has_ended = kill_descendants({child}, spared)};
+      return Outcome{.timed_out = true, .has_ended = kill_descendants({child}, spared)};
     }
     if (number == SIGTERM || number == SIGINT || number == SIGHUP) {
       is_interrupted = true;
@@ -226,7 +226,7 @@ Outcome supervise(const std::vector<std::string>& command, ReportPipe& pipe,
   if (!mapped_ram && status == 0 && !is_interrupted && !daemonizes(command))
     mapped_ram = await_orphans(pipe, awaited, adopts) == preload::kRamFoundSignal;
   const bool has_ended = mapped_ram || !adopts || kill_descendants({}, {});
-  return {.mapped_ram = mapped_ram, .has_ended = has_ended, .status = status};
+  return Outcome{.mapped_ram = mapped_ram, .has_ended = has_ended, .status = status};
 }
 
 Result<> run(const Options& options) {
@@ -249,8 +249,9 @@ Result<> run(const Options& options) {
   Result<ReportPipe> pipe = offer_report_pipe();
   if (!pipe) return fail(pipe);
 
-  const auto [mapped_ram, timed_out, has_ended, status] =
-      supervise(command.words(), *pipe, arrival);
+  const Result<Outcome> outcome = supervise(command.words(), *pipe, arrival);
+  if (!outcome) return fail(outcome);
+  const auto [mapped_ram, timed_out, has_ended, status] = *outcome;
   if (mapped_ram) {
     throw CLI::RuntimeError(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
   }

@@ -24,6 +24,12 @@ NumberFile memory_cap_file(const HostConfig& config) {
   return NumberFile(config.runtime / "memory-cap");
 }
 
+std::string describe_change(const pb::Request& request) {
+  if (request.has_add_vm()) return "adding VM " + request.add_vm().name();
+  if (request.has_set_vm()) return "changing VM " + request.set_vm().name();
+  return "removing VM " + request.remove_vm().name();
+}
+
 }  // namespace
 
 uint64_t saved_memory_cap(const HostConfig& config) { return memory_cap_file(config).read(); }
@@ -70,13 +76,13 @@ Task<Result<pb::Reply>> HostControl::change(pb::Request request, std::optional<R
   while (changing_ && loop_.now() < deadline) co_await change_ended_.wait(deadline);
   if (changing_) {
     co_return fail(Code::unreachable,
-                   fmt::format("{} is still busy with earlier changes, and has not begun this one; "
-                               "see whether `tierswap status` is healthy, and try again",
-                               host_name(config_.id)));
+                   fmt::format("{} is still busy with earlier changes ({}), and has not begun this "
+                               "one; see whether `tierswap status` is healthy, and try again",
+                               host_name(config_.id), *changing_));
   }
-  changing_ = true;
+  changing_ = describe_change(request);
   const Result<pb::Reply> reply = co_await change_now(std::move(request), sent);
-  changing_ = false;
+  changing_.reset();
   change_ended_.notify();
   co_return reply;
 }

@@ -69,7 +69,9 @@ class HostControl {
   const HostConfig& config_;
   Registration& registration_;
   ShardThread& shard_;
-  bool changing_ = false;  // One change at a time, so that each sees the result of the last.
+  // Describes the change under way. There is one at a time, so that each sees the last one's
+  // result.
+  std::optional<std::string> changing_;
   Signal change_ended_;
   Time started_;
   std::map<std::string, Time> last_changes_;  // When each VM's arrived, if that was lately.

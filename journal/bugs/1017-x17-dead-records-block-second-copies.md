@@ -1,6 +1,6 @@
 # X17: A stopped host's dead records block second copies
 
-Found by an independent tester (a model) of the pool. Open.
+Found by an independent tester (a model) of the pool. Fixed, but for records that their host has had no chance to release.
 
 ## How it showed
 
@@ -11,23 +11,39 @@ The next lost disk took about a quarter of another host's pages. Nobody overbook
 
 Nodes keep and copy whole segments. Only the owner reclaims dead records, and in a roomy pool it waits until half of its bytes are dead.
 
+## Fix
+
+**A host says which slots are dead for good, while it runs.** Each second it looks for segments of which a further sixteenth has died. It waits for all that the drop of a whole segment needs, and sends each holder a signed *release*, with the slots that it may still need. The node journals that, and passes it on with a copy.
+
+**A node that is short of room packs such copies.** It writes the summary and the needed records to new extents, reads them back, and only then gives up the former ones. Offsets and block checksums stay those of the whole segment, so reads, the scrub and variants work as before.
+A receiver refuses a copy that omits a record without the owner's signature. [The pool's README](../../src/pool/README.md#while-the-owner-is-down) has the rules.
+
+**What is left.** These records keep their room until their host runs, and has made a change:
+
+- those that die in its last second, or its last five if a paged guest frees them, or while it lacks a majority of its witnesses;
+- those on a holder that is down, or has no room for new data, until the host stops;
+- those of a host that runs 0.2.0, or that spares its segments after a reboot ([Z17](1217-z17-a-rebooted-host-keeps-dead-segments.md)).
+
+To try: answer a large free only after its releases, and let holders pass releases to each other.
+
 ## Test
 
-`DeadRecords.OfAStoppedHostGiveWayToSecondCopies` is expected to fail. It passes if the segments hold only the live records.
+`StoppedHost.ItsFreedPagesGiveWayToSecondCopies` plays the tester's case in the simulator, and reads every page after the second lost disk.
+`HostThatDiesAtOnce` is the same without the releases, since the host dies before its next round. It is expected to fail.
+`DeadRecords` was the expected failure. Its owner now sends releases, as a host does.
+`Packing` and `UnlikeCopies` have restarts, refills, forgeries, damage and drains. `Releases` has the hosts that must send none.
+
+## Cost
+
+Disk 8 and protocol 7 have new fields. A release takes a signature, and about 100 bytes and a bit for each slot in each holder's journal. A host whose pool pages are dying commits, and makes a catalog, up to once more each second.
+A packed copy is written once by each node that packs it, and once more by its host when that returns. Its reads go through the node's loop. A bad block in it is mended by writing all of it anew, which needs room.
 
 ## What failed
 
-All of this is on paper. No fix was built.
+These were rejected on paper.
 
-- Freeing extents that hold only dead records. An extent has four records or more, so scattered frees leave few of them wholly dead: under 4% if 44% of the records die at random.
-- Compacting sooner on the host. It only narrows the window, since a host may die just after its frees.
+- Going by the catalog, which would leave no window. A catalog omits slots that are needed again: a page in doubt may return to its former record, a rebooted host frees guests that may live on at its original, and a replaced daemon can still reach a minority ([N914](914-n914-a-replaced-daemon-deletes-pool-pages.md)). No node can tell those cases.
+- Freeing extents that hold only dead records. Scattered frees leave few of them: under 4% if 44% of the records die at random.
+- Compacting sooner on the host. It costs wear in every roomy pool, and leaves a longer window.
 - Letting a node refill or merge segments. Only the owner can make a slot or sign a generation.
-- Sending dead records as holes. Holes take their full room, and such a copy counts as damaged.
-
-## The fix left to try
-
-A node stores a *packed* copy: the whole summary, and only the live records, end to end. A bitmap of the slots that it left out maps a read's offset to its place, so hosts see no change.
-It packs its own copies when it lacks room for a repair, and sends packed ones. The receiver checks each record against the summary, and each missing one against the owner's signed catalog.
-
-That changes the disk format and the protocol. Scrub, mending, variants and refills all assume that two copies have the same blocks, and would have to compare records instead.
-It also needs a rule for when a catalog proves a slot dead for good. Today a catalog proves that only of whole segments, and a recovery may choose an earlier one. That rule belongs in the model first.
+- Refilling a packed copy. Its dead bytes would then differ from its partner's within one generation, and the two could not mend each other.

@@ -15,4 +15,11 @@ inline void set_bit(Bytes& bitmap, size_t bit, bool value = true) {
   bitmap[bit / 8] = static_cast<char>(value ? bitmap[bit / 8] | mask : bitmap[bit / 8] & ~mask);
 }
 
+inline bool is_subset(ByteView part, ByteView whole) {
+  for (size_t at = 0; at < part.size(); ++at) {
+    if ((part[at] & ~(at < whole.size() ? whole[at] : '\0')) != 0) return false;
+  }
+  return true;
+}
+
 }  // namespace tierswap

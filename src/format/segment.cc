@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/bitmap.h"
 #include "format/checksum.h"
 #include "format/plain.h"
 
@@ -98,7 +99,12 @@ bool SegmentView::has_record(uint32_t number, const SlotSummary& slot) const {
 }
 
 bool SegmentView::has_all_records() const {
+  return has_records(Bytes(divide_up(slots(), 8), '\xff'));
+}
+
+bool SegmentView::has_records(ByteView needed) const {
   for (uint32_t number = 0; number < slots(); ++number) {
+    if (!test_bit(needed, number)) continue;
     const std::optional<SlotSummary> found = slot(number);
     if (found ? !has_record(number, *found) : !is_unused_slot(summary_, number)) return false;
   }

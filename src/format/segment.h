@@ -53,6 +53,7 @@ class SegmentView {
   bool has_record(uint32_t number, const SlotSummary& slot) const;
   // Whether each slot is unused, or is intact and has its record.
   bool has_all_records() const;
+  bool has_records(ByteView needed) const;  // The same, for the slots in this bitmap.
 
  private:
   Serial name_;

@@ -26,6 +26,7 @@ enum class Kind : uint8_t {
   member,
   departure = 11,
   floor,
+  release,
 };
 
 // The same bytes on every node, although a map has no order.
@@ -112,6 +113,11 @@ Bytes statement(const pb::SignedIncarnation& made) {
                    made.starts());
 }
 
+Bytes statement(const pb::Release& release) {
+  return statement(Kind::release, std::array{decode(release.name()), decode(release.below())},
+                   release.needed());
+}
+
 pb::HostSignature sign_digest(Signer& signer, Epoch epoch, Bytes digest) {
   pb::HostSignature made;
   made.set_epoch(std::to_underlying(epoch));
@@ -157,13 +163,29 @@ std::optional<Digest> signed_summary(Signer& signer, OwnerId owner, Serial name,
   return {};
 }
 
+bool has_needed_records(Serial name, const pb::PutSegment& copy) {
+  const SegmentView view(name, copy.data(), copy.slots());
+  return copy.omitted_offsets().empty() ? view.has_all_records()
+                                        : view.has_records(copy.release().needed());
+}
+
 bool is_as_signed(Signer& signer, OwnerId owner, Serial name, const pb::PutSegment& copy) {
   const Serial generation = decode(copy.generation());
   if (generation == Serial{}) return true;
   const SegmentView view(name, copy.data(), copy.slots());
   return signed_summary(signer, owner, name, generation, copy.generation_signature()) ==
              view.summary_digest() &&
-         view.has_all_records();
+         has_needed_records(name, copy);
+}
+
+void sign(Signer& signer, pb::Release& release) {
+  release.set_signature(signer.sign(statement(release)));
+}
+
+bool is_signed(Signer& signer, OwnerId owner, const pb::Release& release) {
+  return release.needed().size() <= kMaxSegmentSlots / 8 &&
+         release.signature().size() <= Signer::kMaxSignatureBytes &&
+         signer.verify(host_name(owner), statement(release), release.signature());
 }
 
 void sign(Signer& signer, Epoch epoch, pb::CommitCounter& counter) {

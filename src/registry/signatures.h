@@ -19,6 +19,9 @@ namespace tierswap {
 // A node keeps no larger one. The rest is for the epoch and the digest.
 inline constexpr size_t kMaxHostSignatureBytes = Signer::kMaxSignatureBytes + 64;
 
+// Each has a signature, which a connection's thread checks without yielding.
+inline constexpr int kMaxReleasesPerRequest = 32;
+
 pb::HostSignature sign_epoch(Signer& signer, Epoch epoch);
 bool proves_epoch(Signer& signer, OwnerId owner, const pb::HostSignature& signature);
 
@@ -33,8 +36,11 @@ Bytes sign_generation(Signer& signer, Serial name, Serial generation,
 // The digest of that generation's summary. Empty if the signature does not prove the generation.
 std::optional<Digest> signed_summary(Signer& signer, OwnerId owner, Serial name, Serial generation,
                                      ByteView signature);
-// Whether a copy without holes has its generation's summary, and every record that this lists.
-// Nothing is signed of a segment that was never refilled.
+// Whether a copy has every record that its summary lists. A packed one needs only those of its
+// release, whose signature the caller has checked.
+bool has_needed_records(Serial name, const pb::PutSegment& copy);
+// Whether a copy without holes has those, and its generation's summary. Nothing is signed of a
+// segment that was never refilled.
 bool is_as_signed(Signer& signer, OwnerId owner, Serial name, const pb::PutSegment& copy);
 
 // These keep the signature in the message itself.
@@ -42,6 +48,7 @@ void sign(Signer& signer, Epoch epoch, pb::CommitCounter& counter);
 void sign(Signer& signer, pb::SealedManifest& manifest);
 void sign(Signer& signer, pb::Catalog& catalog);  // Its head, which has the entries' digest.
 void sign(Signer& signer, pb::CatalogFloor& floor);
+void sign(Signer& signer, pb::Release& release);
 void sign(Signer& signer, pb::Request& put);  // All of a put that one node relays to another.
 void sign(Signer& signer, pb::DiskRecord& record);
 
@@ -49,6 +56,7 @@ bool is_signed(Signer& signer, OwnerId owner, const pb::CommitCounter& counter);
 bool is_signed(Signer& signer, OwnerId owner, const pb::SealedManifest& manifest);
 bool is_signed(Signer& signer, OwnerId owner, const pb::Catalog& catalog);
 bool is_signed(Signer& signer, OwnerId owner, const pb::CatalogFloor& floor);
+bool is_signed(Signer& signer, OwnerId owner, const pb::Release& release);
 bool is_signed(Signer& signer, const pb::Request& put);
 
 // What fails its check is no evidence, and neither is the rest of what its source says: the missing

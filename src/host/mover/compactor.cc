@@ -59,13 +59,16 @@ std::optional<Compactor::Snapshot> Compactor::snapshot_of(Serial name) const {
   return Snapshot{segments.at(found->second), found->second};
 }
 
+// A stand-in spares the segments that it empties, so a compaction would only cost it room.
+bool Compactor::may_free_segments() const {
+  return ledger_.can_publish() && !writer_.is_stand_in() && !reclaimer_.is_sparing();
+}
+
 Task<> Compactor::compaction_loop() {
   for (;;) {
     const uint32_t refusals_before = consecutive_refusals_;
-    // A stand-in spares the segments that it empties, so a compaction would only cost it room.
-    const bool is_due =
-        ledger_.can_publish() && !writer_.is_stand_in() && !reclaimer_.is_sparing() &&
-        (chooser_.is_needed() || (chooser_.is_useful() && !writer_.is_overloaded()));
+    const bool is_due = may_free_segments() && (chooser_.is_needed() ||
+                                                (chooser_.is_useful() && !writer_.is_overloaded()));
     // A page that is taken back has its only copy on this disk. Until the first change, an operator
     // may still replace this disk with another copy of it.
     const uint64_t room = is_due && !writer_.is_unchanged() ? demoter_.room_to_take_back() : 0;
@@ -94,6 +97,11 @@ Task<> Compactor::probing_loop() {
     for (const auto& [name, is_single] : pool_room_.damaged_segments())
       co_await rescue(name,
                       is_single ? IfOneIsLost::others_move_in_doubt : IfOneIsLost::none_moves);
+    // These take no refill. Moving one frees no room, so that waits until there is plenty.
+    for (const Serial name : pool_room_.packed_segments()) {
+      if (may_free_segments() && !pool_room_.is_tight())
+        co_await rescue(name, IfOneIsLost::none_moves);
+    }
     std::erase_if(owners_from_index_,
                   [this](const auto& it) { return !index_.segments().find(it.first); });
   }

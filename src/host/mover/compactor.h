@@ -6,7 +6,8 @@
 // good copy of one of its live records. Only a copy of it that has missed a refill is emptied and
 // dropped even then.
 //
-// It also writes anew the segments whose damage the pool nodes cannot mend.
+// It also writes anew the segments whose damage the pool nodes cannot mend, and those that they
+// have packed.
 #pragma once
 
 #include "host/ledger/reclaimer.h"
@@ -40,6 +41,7 @@ class Compactor {
   }
 
   std::optional<Snapshot> snapshot_of(Serial name) const;
+  bool may_free_segments() const;
   Task<> compaction_loop();
   Task<> probing_loop();
   Task<MoveBatch> collect_all(std::vector<Serial> names);

@@ -130,6 +130,19 @@ constexpr double kMinFreeShareToKeepGaps = 0.03;
 // the threshold is no higher than this.
 constexpr double kMaxPoolGarbageShare = 0.5;
 
+// ---- Releases ----
+
+// Records that die within this long before their host does keep their room until it returns. Each
+// round that finds work costs the host and the holders a commit.
+constexpr Duration kReleaseInterval = 1s;
+// A segment gets a release each time that this part of it has died. So as much may stay unreleased,
+// which is well within the 15% of the pool that is promised to nobody.
+constexpr uint32_t kReleasedPartDivisor = 16;
+// For one node. It bounds the memory of a round.
+constexpr size_t kMaxReleasesPerRound = 4096;
+constexpr Duration kReleaseTimeout = 5s;
+constexpr Duration kReleaseRetryDelay = 3s;
+
 // ---- Promotion ----
 
 // Unused write budget accumulates for this long, which bounds a burst of promotions.

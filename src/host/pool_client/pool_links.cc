@@ -260,6 +260,9 @@ Task<pb::Reply> PoolLinks::call(Link link, Peer PoolLink::* connection, pb::Requ
       if (test_bit(damaged.holes(), block)) set_bit(segment->holes, block);
     }
   }
+  for (const pb::Serial& name : reply.credit().packed()) {
+    if (Segment* segment = index_.segments().find(decode(name))) segment->refill_after = kNever;
+  }
   // etcd decides a member's state, but the node's own answer brings the news seconds sooner.
   if (reply.credit().leaving()) link->member.set_state(pb::PoolMember::DRAINING);
   co_return reply;

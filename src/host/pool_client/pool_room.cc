@@ -108,6 +108,14 @@ std::map<Serial, bool> PoolRoom::damaged_segments() const {
   return segments;
 }
 
+std::set<Serial> PoolRoom::packed_segments() const {
+  std::set<Serial> segments;
+  for (const Link& link : links_.writable()) {
+    for (const pb::Serial& name : link->credit.packed()) segments.insert(decode(name));
+  }
+  return segments;
+}
+
 size_t PoolRoom::writable_among(const std::vector<PoolNodeId>& nodes) const {
   return std::ranges::count_if(nodes, [this](PoolNodeId id) {
     const Link link = links_.find(id);

@@ -40,6 +40,7 @@ class PoolRoom {
   std::map<Serial, Serial> outdated_segments() const;
   // Those with a copy that the pool cannot mend, and whether such a copy has no partner.
   std::map<Serial, bool> damaged_segments() const;
+  std::set<Serial> packed_segments() const;  // Some of those that a node has packed.
 
   size_t writable_among(const std::vector<PoolNodeId>& nodes) const;
   // The nodes round a segment up to a multiple of this, or of less.

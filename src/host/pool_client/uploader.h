@@ -30,6 +30,8 @@ class Uploader {
   bool is_settled(Serial name) const { return !unsettled_.contains(name); }
   // Every name below this one is settled.
   Serial horizon() const;
+  // Every earlier refill has a lower generation, and no later one has.
+  Serial next_generation() const { return {links_.epoch(), next_count_}; }
   bool is_pool_busy() const { return permits_.is_pool_busy(); }
 
   // Sends a refill to two nodes that hold the segment, and returns its new generation. After a

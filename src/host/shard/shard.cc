@@ -9,6 +9,7 @@
 #include "host/ledger/timeline.h"
 #include "host/mover/cleaner.h"
 #include "host/mover/compactor.h"
+#include "host/mover/releaser.h"
 #include "host/pool_client/pool_client.h"
 #include "host/recovery/start.h"
 #include "host/recovery/start_watch.h"
@@ -74,6 +75,7 @@ struct Shard::Parts {
   std::optional<Demoter> demoter;
   std::optional<Cleaner> cleaner;
   std::optional<Compactor> compactor;
+  std::optional<Releaser> releaser;
   std::optional<Admission> admission;
 
   pb::HostChange::StartState start_state;  // Like the index's, with the pending changes.
@@ -266,6 +268,7 @@ void Shard::Parts::serve() {
   cleaner.emplace(loop, index, index_writer, dram, local, *demoter, stats.mover);
   compactor.emplace(loop, index, pool->room, pool->reader, *ledger, *reclaimer, *writer,
                     *batch_uploader, *refiller, *demoter, limits, stats.mover);
+  releaser.emplace(loop, index, index_writer, *links, pool->uploader, *ledger, *reclaimer);
   admission.emplace(
       machine, options, journal.counter().incarnation, index, index_writer, pool->credit, *ledger,
       Admission::Callbacks{std::bind_front(&Parts::open_vm, this), callbacks.on_close});

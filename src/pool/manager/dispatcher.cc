@@ -118,6 +118,7 @@ Task<pb::Reply> OwnerDispatcher::dispatch(pb::Request request, Precheck checked)
       co_return co_await read_segment(store_, scrub_, owner, request.read_segment());
     case pb::Request::kGrant:
       if (request.grant().starved()) segment_forwarder_.note_starved_owner();
+      packer_.note_running(owner);
       replicas_.note_reached_by(owner, request.grant());
       co_await grants_.request(owner, request.grant());
       co_return with_credit(owner, {});
@@ -130,6 +131,12 @@ Task<pb::Reply> OwnerDispatcher::dispatch(pb::Request request, Precheck checked)
     case pb::Request::kDropSegments:
       drop_segments(owner, request.drop_segments());
       co_return co_await commit_with_credit(owner);
+    case pb::Request::kReleaseSlots: {
+      if (!checked.contents) co_return error_reply(checked.contents.error());
+      const Result<> kept = packer_.add_releases(owner, request.release_slots());
+      co_await journal_.durable();
+      co_return kept ? pb::Reply() : error_reply(kept.error());
+    }
     case pb::Request::kListSegments: {
       pb::Reply reply;
       *reply.mutable_segments() = store_.list(owner, decode(request.list_segments().after()));
@@ -170,6 +177,7 @@ pb::Reply OwnerDispatcher::with_credit(OwnerId owner, pb::Reply reply) const {
   replicas_.report_outdated(owner, *reply.mutable_credit());
   replicas_.report_missed_peers(*reply.mutable_credit());
   scrub_.report_damaged(owner, *reply.mutable_credit());
+  packer_.report_packed(owner, *reply.mutable_credit());
   return reply;
 }
 

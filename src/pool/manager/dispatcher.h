@@ -32,8 +32,8 @@ class OwnerDispatcher {
  public:
   OwnerDispatcher(Journal& journal, const PoolState& state, SegmentStore& store, Fences& fences,
                   Grants& grants, const Membership& membership, ReplicaTracker& replicas,
-                  Scrub& scrub, SegmentForwarder& segment_forwarder, HostRelay& relay,
-                  LedgerStore& ledgers)
+                  Scrub& scrub, Packer& packer, SegmentForwarder& segment_forwarder,
+                  HostRelay& relay, LedgerStore& ledgers)
       : journal_(journal),
         state_(state),
         store_(store),
@@ -42,6 +42,7 @@ class OwnerDispatcher {
         membership_(membership),
         replicas_(replicas),
         scrub_(scrub),
+        packer_(packer),
         segment_forwarder_(segment_forwarder),
         relay_(relay),
         ledgers_(ledgers) {}
@@ -63,6 +64,7 @@ class OwnerDispatcher {
   const Membership& membership_;
   ReplicaTracker& replicas_;
   Scrub& scrub_;
+  Packer& packer_;
   SegmentForwarder& segment_forwarder_;
   HostRelay& relay_;
   LedgerStore& ledgers_;

@@ -143,16 +143,19 @@ Result<> SegmentForwarder::add(OwnerId owner, const pb::PutSegment& put, Prechec
                                const Completion& completion) {
   if (!checked.contents) return checked.contents;
   const SegmentKey key{owner, decode(put.name())};
-  const uint64_t space = store_.space_for(put.data().size());
+  const uint64_t space = store_.space_for(put.data().size() - Omissions::of(put).bytes());
   const Purpose purpose = purpose_of(put, is_copy);
   Result<> added = check_not_leaving(membership_);
   if (added && !is_copy && purpose != Purpose::compaction)
     added = check_room_for_repairs(owner, space);
-  // A copy that replaces one of a lower generation takes no more room than that did.
-  if (added && !store_.find(key)) added = grants_.admit(owner, space, purpose);
+  // A copy that replaces another takes no more room than that did, unless that was packed.
+  const StoredSegment* former = store_.find(key);
+  const uint64_t freed = former ? store_.space_for(former->stored_bytes()) : 0;
+  if (added && space > freed) added = grants_.admit(owner, space - freed, purpose);
   if (added) added = store_.add(owner, put, std::move(checked.blocks), !is_copy, completion);
   if (added) replicas_.add(key, space, partner);
   if (purpose == Purpose::repair && failed_with(added, Code::no_space)) {
+    packer_.note_refused_repair(space);
     rebalancer_.note_refused_repair(space);
   }
   return added;

@@ -7,6 +7,7 @@
 #include "pool/membership/peers.h"
 #include "pool/owners/fences.h"
 #include "pool/owners/grants.h"
+#include "pool/repair/packer.h"
 #include "pool/repair/rebalancer.h"
 #include "pool/repair/replica_tracker.h"
 #include "pool/repair/scrub.h"
@@ -19,7 +20,7 @@ class SegmentForwarder {
  public:
   SegmentForwarder(Loop& loop, Journal& journal, const PoolState& state, SegmentStore& store,
                    const Fences& fences, Grants& grants, const Membership& membership, Peers& peers,
-                   ReplicaTracker& replicas, Rebalancer& rebalancer, Scrub& scrub)
+                   ReplicaTracker& replicas, Rebalancer& rebalancer, Scrub& scrub, Packer& packer)
       : loop_(loop),
         journal_(journal),
         state_(state),
@@ -30,7 +31,8 @@ class SegmentForwarder {
         peers_(peers),
         replicas_(replicas),
         rebalancer_(rebalancer),
-        scrub_(scrub) {}
+        scrub_(scrub),
+        packer_(packer) {}
 
   // The first node's side of an owner's put.
   Task<pb::Reply> put(pb::Request request, Precheck checked);
@@ -58,6 +60,7 @@ class SegmentForwarder {
   ReplicaTracker& replicas_;
   Rebalancer& rebalancer_;
   Scrub& scrub_;
+  Packer& packer_;
 };
 
 }  // namespace tierswap

@@ -51,14 +51,16 @@ struct Manager {
         reporter(journal, state, store, grants, membership, peers, replicas, rebalancer, scrub),
         copier(loop, store, peers, scrub,
                copy_bytes_per_second(grants.capacity(), options.min_copy_bytes_per_second)),
+        packer(loop, state, store, grants, peers, replicas, scrub,
+               copy_bytes_per_second(grants.capacity(), options.min_copy_bytes_per_second)),
         repair(loop, store, disk_watch, membership, peers, replicas, rebalancer, query, copier),
         drain(machine, store, membership, ledger_repair, scrub, repair),
         segment_forwarder(loop, journal, state, store, fences, grants, membership, peers, replicas,
-                          rebalancer, scrub),
+                          rebalancer, scrub, packer),
         borrowing(state, store, grants, peers),
         permits(loop, [this] { return peers.reachable(); }),
         host_relay(store, membership, peers, replicas, segment_forwarder),
-        owner_dispatcher(journal, state, store, fences, grants, membership, replicas, scrub,
+        owner_dispatcher(journal, state, store, fences, grants, membership, replicas, scrub, packer,
                          segment_forwarder, host_relay, ledgers),
         peer_dispatcher(state, store, fences, membership, peers, ledgers, ledger_repair, catch_up,
                         scrub, reporter, segment_forwarder, borrowing),
@@ -78,6 +80,7 @@ struct Manager {
     catch_up.start();
     disk_watch.start();
     scrub.start();
+    packer.start();
     repair.start();
     drain.start();
   }
@@ -128,6 +131,7 @@ struct Manager {
   ReplicaQuery query;
   ReplicaReporter reporter;
   Copier copier;
+  Packer packer;
   Repair repair;
 
   Drain drain;
@@ -308,7 +312,7 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request, Preche
   }
   // Many of these in one commit would outgrow the log, however little of them is kept. They wait
   // before any check, as if they had arrived later.
-  while (request.has_record_ledger() && parts_->has_started &&
+  while ((request.has_record_ledger() || request.has_release_slots()) && parts_->has_started &&
          parts_->journal.next_commit_is_full())
     co_await parts_->journal.durable();
   // So does a put that would take others' room.

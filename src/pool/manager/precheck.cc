@@ -27,11 +27,33 @@ Result<> check_generation(Signer& signer, OwnerId owner, const pb::PutSegment& p
   return {};
 }
 
+bool is_packed_as_released(Signer& signer, OwnerId owner, const pb::PutSegment& copy) {
+  if (!copy.has_release()) return copy.omitted_offsets().empty();
+  const pb::Release& release = copy.release();
+  return decode(release.name()) == decode(copy.name()) &&
+         decode(copy.generation()) < decode(release.below()) && is_signed(signer, owner, release) &&
+         copy.omitted_offsets_size() == copy.omitted_lengths_size() &&
+         Omissions::of(copy).fit(copy.data()) &&
+         (copy.omitted_offsets().empty() || !copy.holes().empty() ||
+          has_needed_records(decode(copy.name()), copy));
+}
+
+Result<> check_releases(Signer& signer, OwnerId owner, const pb::ReleaseSlots& request) {
+  const auto is_real = [&](const pb::Release& it) { return is_signed(signer, owner, it); };
+  if (request.releases_size() > kMaxReleasesPerRequest ||
+      !std::ranges::all_of(request.releases(), is_real))
+    return fail(Code::invalid, "too many releases, or one without its host's signature");
+  return {};
+}
+
 Result<> check_segment(Signer& signer, OwnerId owner, const pb::PutSegment& put, bool is_copy) {
   if (put.data().empty() || put.data().size() > kMaxSegmentBytes)
     return fail(Code::invalid, "a segment is empty or too large");
   if (!is_copy && put.has_generation())
     return fail(Code::invalid, "a new segment has no generation");
+  if (!is_copy && put.has_release()) return fail(Code::invalid, "a new segment has no release");
+  if (!is_packed_as_released(signer, owner, put))
+    return fail(Code::invalid, "the copy omits more than " + host_name(owner) + " has released");
   if (checksum(put.data()) != put.checksum())
     return fail(Code::corrupt, "the segment was damaged on its way");
   return check_generation(signer, owner, put);
@@ -57,12 +79,15 @@ Precheck precheck(Signer& signer, uint64_t block_bytes, const pb::Request& reque
     const Result<Digest> summary = check_refill(signer, owner, request.refill_segment());
     checked.contents = summary ? Result<>() : fail(summary);
     checked.summary = summary.value_or(Digest{});
+  } else if (request.has_release_slots()) {
+    checked.contents = check_releases(signer, owner, request.release_slots());
   } else if (const bool is_copy = request.has_copy_segment();
              is_copy || request.has_put_segment()) {
     const pb::PutSegment& put = is_copy ? request.copy_segment() : request.put_segment();
     checked.contents = check_segment(signer, owner, put, is_copy);
     if (block_bytes == 0) checked.contents = fail(Code::unreachable, "this node is starting");
-    if (checked.contents) checked.blocks = cut_into_blocks(put.data(), block_bytes);
+    if (checked.contents)
+      checked.blocks = cut_into_blocks(put.data(), block_bytes, Omissions::of(put));
   }
   return checked;
 }

@@ -17,7 +17,7 @@ struct Precheck {
   bool is_signed = false;
   Bytes receipt;
 
-  // Of a segment or a refill: whether its bytes and its generation are what they claim to be.
+  // Of a segment, a refill or releases: whether they are what they claim to be.
   Result<> contents = fail(Code::invalid, "not checked");
   std::vector<NewBlock> blocks;  // Of a segment.
   Digest summary{};              // That a refill must give.

@@ -163,6 +163,20 @@ class TestOwner {
     call(node, request);
   }
 
+  pb::Release sign_release(uint64_t count, const Bytes& needed, Serial below = name(1)) {
+    pb::Release release;
+    *release.mutable_name() = encode(name(count));
+    *release.mutable_below() = encode(below);
+    release.set_needed(needed);
+    sign(computer.signer, release);
+    return release;
+  }
+  Result<> release(uint32_t node, const pb::Release& release) {
+    pb::Request request;
+    *request.mutable_release_slots()->add_releases() = release;
+    return outcome(call(node, request));
+  }
+
   pb::Credit grant(uint32_t node, uint64_t reservation, uint64_t advance) {
     pb::Request request;
     request.mutable_grant()->set_reservation_bytes(reservation);

@@ -61,6 +61,11 @@ class Grants {
     return store_.used() + bytes <= ceiling(Purpose::repair);
   }
 
+  // The same for a packed copy, which frees its original at once.
+  bool has_room_to_pack(uint64_t bytes) const {
+    return store_.used() + bytes <= ceiling(Purpose::compaction);
+  }
+
   uint64_t reserve_for_repairs() const { return ceiling(Purpose::repair) - grantable(); }
 
   pb::Credit credit(OwnerId owner) const;

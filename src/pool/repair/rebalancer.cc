@@ -41,7 +41,7 @@ uint64_t Rebalancer::overdue_bytes() const {
 
 uint64_t Rebalancer::space_of(SegmentKey key) const {
   const StoredSegment* segment = store_.find(key);
-  return segment ? store_.space_for(segment->bytes) : 0;
+  return segment ? store_.space_for(segment->stored_bytes()) : 0;
 }
 
 // Such a move is a repair, so it may use the reserve of a node that has not begun to use it.

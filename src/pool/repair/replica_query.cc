@@ -5,6 +5,7 @@
 #include "base/rare_path.h"
 #include "format/digest.h"
 #include "format/plain.h"
+#include "format/segment.h"
 #include "registry/signatures.h"
 
 namespace tierswap {
@@ -23,6 +24,20 @@ Bytes digest_without(const pb::ReplicaQuery& query, pb::PutSegment copy) {
   return Bytes(view_of(digest_of({view_of(copy.slots()), data})));
 }
 
+// Copies that are packed differently have other bytes. They are alike if they have the same
+// summary, and each has the records of it that are needed.
+Bytes proven_summary(Serial name, const pb::PutSegment& copy) {
+  const SegmentView view(name, copy.data(), copy.slots());
+  if (view.slots() == 0 || !copy.holes().empty() || !has_needed_records(name, copy)) return {};
+  return Bytes(view_of(view.summary_digest()));
+}
+
+// Of this node's copy. Both are empty in a query without `verify`.
+struct OwnDigests {
+  Bytes all;
+  Bytes summary;
+};
+
 Finding add_key(pb::ReplicaQuery& query, const PoolState& state, SegmentKey key) {
   const auto own = state.segments().find(key);
   const Serial generation = own == state.segments().end() ? Serial{} : own->second.generation;
@@ -32,7 +47,7 @@ Finding add_key(pb::ReplicaQuery& query, const PoolState& state, SegmentKey key)
 }
 
 void add_reply(QueryResult& result, const Scrub& scrub, PoolNodeId peer, const pb::Reply& reply,
-               ByteView own_digest) {
+               const OwnDigests& own) {
   const pb::ReplicaQueryReply& said = reply.replica_query();
   if (!reply.has_replica_query() || !std::cmp_equal(said.answers_size(), result.findings.size()))
     return;
@@ -46,12 +61,12 @@ void add_reply(QueryResult& result, const Scrub& scrub, PoolNodeId peer, const p
     const Serial generation = decode(answer.generation());
     if (generation < finding.generation) {
       finding.behind = peer;
-    } else if (generation > finding.generation && !own_digest.empty() && answer.digest().empty()) {
+    } else if (generation > finding.generation && !own.all.empty() && answer.digest().empty()) {
       rare_path<"repair: a later copy is not shown to be real">();
     } else if (answer.damage() == 0 || answer.damage() == scrub.damage(finding.key)) {
       // No peer can plant an original. If one differs, the owner has sent both, or this is false.
-      const bool differs = generation == finding.generation && !own_digest.empty() &&
-                           answer.digest() != own_digest &&
+      const bool differs = generation == finding.generation && !own.all.empty() &&
+                           answer.digest() != own.all && answer.summary_digest() != own.summary &&
                            (!answer.original() || answer.digest().empty());
       finding.holders.push_back({decode(peer, reply.inventory_version()), generation,
                                  answer.original(), answer.outgoing(),
@@ -89,18 +104,20 @@ Task<QueryResult> ReplicaQuery::ask(std::vector<SegmentKey> keys, bool verify) {
   QueryResult result{.in_doubt = peers_.present()};
   pb::Request request;
   request.mutable_replica_query()->set_verify(verify);
-  Bytes own_digest;
+  OwnDigests own;
   if (own_copy) {
     *request.mutable_replica_query()->mutable_holes() = own_copy->holes();
-    own_digest = digest_without(request.replica_query(), std::move(*own_copy));
+    request.mutable_replica_query()->set_is_packed(!own_copy->omitted_offsets().empty());
+    const SegmentView view(keys.front().name, own_copy->data(), own_copy->slots());
+    own.summary = view_of(view.summary_digest());
+    own.all = digest_without(request.replica_query(), std::move(*own_copy));
   }
   for (const SegmentKey key : keys)
     result.findings.push_back(add_key(*request.mutable_replica_query(), state_, key));
   if (verify && !own_copy) co_return result;
   const std::vector<PoolNodeId> asked = peers_.reachable();
   const std::vector<pb::Reply> replies = co_await peers_.call_all(asked, request);
-  for (size_t i = 0; i < asked.size(); ++i)
-    add_reply(result, scrub_, asked[i], replies[i], own_digest);
+  for (size_t i = 0; i < asked.size(); ++i) add_reply(result, scrub_, asked[i], replies[i], own);
   for (const auto& [node, hearsay] : peers_.distant()) {
     result.in_doubt.insert(node);
     if (!peers_.version_of(hearsay.from)) continue;
@@ -149,14 +166,18 @@ Task<Finding> ReplicaQuery::confirm(Finding verified) {
 
 Task<pb::Reply> ReplicaReporter::answer(InventoryVersion caller, pb::ReplicaQuery query) {
   if (query.has_pass_on_to()) co_return co_await pass_on(caller, std::move(query));
-  std::vector<Bytes> digests;
+  std::vector<OwnDigests> digests;
   for (int i = 0; query.verify() && i < query.keys_size(); ++i) {
     auto copy = co_await scrub_.read_verified(decode(query.keys(i)), SegmentStore::Cache::bypassed);
     // A forgery can arrive as a copy with holes, which its sender then fills.
     const SegmentKey key = decode(query.keys(i));
     const bool is_real = copy && (!copy->holes().empty() ||
                                   is_as_signed(peers_.signer(), key.owner, key.name, *copy));
-    digests.push_back(is_real ? digest_without(query, std::move(*copy)) : Bytes());
+    OwnDigests& own = digests.emplace_back();
+    if (!is_real) continue;
+    if (query.is_packed() || !copy->omitted_offsets().empty())
+      own.summary = proven_summary(key.name, *copy);
+    own.all = digest_without(query, std::move(*copy));
   }
   // A copy that is about to be durable would otherwise be made a third time.
   const auto is_pending = [&](const auto& key) { return store_.is_pending(decode(key)); };
@@ -180,7 +201,10 @@ Task<pb::Reply> ReplicaReporter::answer(InventoryVersion caller, pb::ReplicaQuer
     reached.mutable_version()->set_revision(version->revision);
   }
   for (const auto& key : query.keys()) *said.add_answers() = answer_for(decode(key));
-  for (int i = 0; i < std::ssize(digests); ++i) said.mutable_answers(i)->set_digest(digests[i]);
+  for (int i = 0; i < std::ssize(digests); ++i) {
+    said.mutable_answers(i)->set_digest(digests[i].all);
+    said.mutable_answers(i)->set_summary_digest(digests[i].summary);
+  }
   // A third copy that has missed a refill still has its partner, and would never ask by itself.
   for (int i = 0; i < std::min(query.keys_size(), query.generations_size()); ++i) {
     const SegmentKey key = decode(query.keys(i));

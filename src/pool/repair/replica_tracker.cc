@@ -26,11 +26,16 @@ void ReplicaTracker::update(SegmentKey key, InventoryVersion partner) {
   add(key, erase(key).bytes, partner);
 }
 
+void ReplicaTracker::note_size(SegmentKey key) {
+  if (const StoredSegment* segment = store_.find(key))
+    add(key, store_.space_for(segment->stored_bytes()), erase(key).partner);
+}
+
 ReplicaTracker::Entry ReplicaTracker::erase(SegmentKey key) {
   const auto gone = entries_.extract(key);
   const Entry entry =
       gone ? gone.mapped()
-           : Entry{kPartnerUnknown, store_.space_for(state_.segments().at(key).bytes)};
+           : Entry{kPartnerUnknown, store_.space_for(state_.segments().at(key).stored_bytes())};
   if ((bytes_by_version_[entry.partner] -= entry.bytes) == 0)
     bytes_by_version_.erase(entry.partner);
   if (gone && (bytes_by_owner_[{key.owner, entry.partner}] -= entry.bytes) == 0)

@@ -21,6 +21,7 @@ class ReplicaTracker {
 
   void add(SegmentKey key, uint64_t bytes, InventoryVersion partner);
   void update(SegmentKey key, InventoryVersion partner);  // Ignores a segment that has gone.
+  void note_size(SegmentKey key);                         // Before and after it changes.
 
   // The copy has missed a refill, but may have a record that the later copies have lost. Only its
   // owner can tell, and is told until the copy has gone.

@@ -110,7 +110,7 @@ Task<Completion> Scrub::complete_later_copy(SegmentKey key, pb::PutSegment& late
   const StoredSegment* found = store_.find(key);
   Bytes& image = *later.mutable_data();
   if (!found || found->generation >= decode(later.generation()) || found->bytes != image.size() ||
-      found->slots != later.slots())
+      found->slots != later.slots() || found->is_packed() || !later.omitted_offsets().empty())
     co_return std::nullopt;
   const StoredSegment segment = *found;
   const auto own = co_await read_verified(key);
@@ -125,7 +125,8 @@ Task<Completion> Scrub::complete_later_copy(SegmentKey key, pb::PutSegment& late
       versions[range.offset].insert(*variant);
     }
   }
-  if (!store_.is_at_rest(key, segment.generation) || store_.find(key)->variants != segment.variants)
+  if (!store_.is_at_rest(key, segment.generation) ||
+      store_.find(key)->variants != segment.variants || store_.find(key)->is_packed())
     co_return std::nullopt;
   if (!take_summary(key, later, image, {})) co_return keep_all_that_differs(key, *own, later);
 
@@ -291,7 +292,10 @@ Task<Result<pb::PutSegment>> Scrub::read_verified(SegmentKey key, Cache cache) {
   if (failed_with(read, Code::not_found)) co_return fail(read);
 
   // A refill makes right bytes look wrong. It has verified the segment itself, just before.
-  const auto is_as_it_was = [&] { return store_.is_at_rest(key, segment.generation); };
+  const auto is_as_it_was = [&] {
+    return store_.is_at_rest(key, segment.generation) &&
+           store_.find(key)->is_in_same_place(segment);
+  };
   if (!is_as_it_was()) co_return fail(Code::conflict, "the segment is being refilled");
 
   pb::PutSegment copy;
@@ -299,6 +303,8 @@ Task<Result<pb::PutSegment>> Scrub::read_verified(SegmentKey key, Cache cache) {
   copy.set_slots(segment.slots);
   copy.set_generation_signature(
       store_.signatures().restore(key.owner, segment.generation_signature));
+  if (!segment.release.empty()) *copy.mutable_release() = store_.release_of(key, segment);
+  segment.omitted.add_to(copy);
   Bytes& data = *copy.mutable_data() = read ? std::move(*read) : Bytes(segment.bytes, '\0');
   std::vector<size_t> bad_blocks;
   for (size_t block = 0; block < segment.blocks.size(); ++block) {
@@ -354,6 +360,40 @@ Task<Result<pb::PutSegment>> Scrub::read_verified(SegmentKey key, Cache cache) {
   co_return copy;
 }
 
+// Nothing is signed of a segment that was never refilled, so only checksums vouch for its summary.
+Task<Result<pb::PutSegment>> Scrub::read_needed(SegmentKey key) {
+  auto copy = co_await read_verified(key, Cache::bypassed);
+  if (!copy) co_return copy;
+  const StoredSegment segment = *store_.find(key);
+  const uint64_t summary = summary_bytes(segment.slots);
+  Bytes& image = *copy->mutable_data();
+  Variants variants;
+  bool is_vouched_for = true;
+  for (const pb::Hole& hole : copy->holes()) {
+    const ByteRange range{hole.offset(), hole.length()};
+    const size_t block = range.offset / journal_.extent_bytes();
+    bool is_right = false;
+    for (uint32_t number = 1; number <= segment.variants_of(block) && !is_right; ++number) {
+      const auto variant = co_await store_.salvage(key, range, Cache::bypassed, number);
+      if (!variant) co_return fail(variant);
+      is_right = may_replace(key, segment, block, image, *variant);
+      if (is_right) image.replace(range.offset, range.length, *variant);
+      variants[range.offset].insert(*variant);
+    }
+    is_vouched_for &= is_right || range.offset + range.length + summary <= segment.bytes;
+  }
+  if (!store_.is_at_rest(key, segment.generation) || !store_.find(key)->is_in_same_place(segment))
+    co_return fail(Code::conflict, "the copy has changed");
+  if (!copy->has_release() || (segment.generation == Serial{} && !is_vouched_for) ||
+      !take_summary(key, *copy, image, variants))
+    co_return fail(Code::corrupt, "the copy's summary is in doubt");
+  take_records(key.name, image, segment.slots, variants);
+  if (!SegmentView(key.name, image, segment.slots).has_records(copy->release().needed()))
+    co_return fail(Code::corrupt, "the copy lacks a record that is needed");
+  copy->clear_holes();
+  co_return copy;
+}
+
 // A disk that has dropped a refill's writes may have outdated slots in several blocks. The owner's
 // signature then proves the peers' blocks only all together. If it does not, `image` is returned.
 Task<Bytes> Scrub::with_signed_summary(SegmentKey key, StoredSegment segment,
@@ -392,6 +432,11 @@ Task<std::optional<Bytes>> Scrub::mend_block(SegmentKey key, StoredSegment segme
   const ByteRange range = store_.range_of(segment, block);
   const std::optional<Bytes> right = co_await find_right_bytes(key, segment, block, image, theirs);
   if (!right || !store_.is_at_rest(key, segment.generation)) co_return std::nullopt;
+  // The blocks of a packed copy share sectors, so the Packer mends it, from its variants.
+  if (store_.find(key)->is_packed() || !store_.find(key)->is_in_same_place(segment)) {
+    theirs.insert(*right);
+    co_return std::nullopt;
+  }
   store_.rewrite(*store_.find(key), block, *right);
   co_await journal_.durable();
   // Worn media may take a write, and still not return it. A splice is on no disk yet, so the right
@@ -414,8 +459,9 @@ Task<std::optional<Bytes>> Scrub::find_right_bytes(SegmentKey key, StoredSegment
   std::optional<Bytes> of_records;
   for (const PoolNodeId peer : peers_.reachable()) {
     for (uint32_t variant = 0; variant <= kMaxVariantsOfBlock; ++variant) {
-      const pb::Reply reply = co_await read_from(peer, key, range, variant);
+      pb::Reply reply = co_await read_from(peer, key, range, variant);
       if (reply.data().size() != range.length) break;
+      reply.set_data(segment.omitted.unpack(range, segment.omitted.pack(range, reply.data())));
       if (may_replace(key, segment, block, image, reply.data())) {
         theirs.clear();
         co_return reply.data();
@@ -472,7 +518,9 @@ bool Scrub::may_replace(SegmentKey key, const StoredSegment& segment, size_t blo
     if (!SegmentStore::is_right(segment, other, ByteView(result).substr(offset, length)))
       return true;
   }
-  return (is_signed || segment.generation == Serial{}) && after.has_all_records();
+  return (is_signed || segment.generation == Serial{}) &&
+         (segment.is_packed() ? after.has_records(store_.release_of(key, segment).needed())
+                              : after.has_all_records());
 }
 
 Task<pb::Reply> Scrub::read_from(PoolNodeId peer, SegmentKey key, ByteRange range,

@@ -47,6 +47,11 @@ class Scrub {
   Task<Result<pb::PutSegment>> read_verified(
       SegmentKey key, SegmentStore::Cache cache = SegmentStore::Cache::may_answer);
 
+  // The same, for a copy with a release. It fails unless that has its summary and every record
+  // that is still needed, if only in variants. The result has no holes, but other bytes may be
+  // wrong.
+  Task<Result<pb::PutSegment>> read_needed(SegmentKey key);
+
   // A hash of what a copy with these variants lacks, or 0 if it has no holes. Peers compare these.
   uint32_t damage_of(SegmentKey key, const pb::PutSegment& copy,
                      const Variants& variants = {}) const;
@@ -64,6 +69,7 @@ class Scrub {
   // A copy that has needed a variant is reported like a single one, so that its good records move
   // in any case. That ends with its next refill, or each refilled record would move again.
   void report_damaged(OwnerId owner, pb::Credit& credit);
+  const std::map<SegmentKey, uint32_t>& damaged() const { return damaged_; }
   uint64_t damaged_segments() const { return damaged_.size(); }
   uint64_t ever_damaged() const { return ever_damaged_; }
 

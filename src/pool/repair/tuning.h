@@ -48,6 +48,17 @@ constexpr Duration kQuickCopyWindowTime = 1s;
 // After a pause of this length the link may have changed, so the window starts small again.
 constexpr Duration kCopyWindowLifetime = 5s;
 
+// ---- Packing ----
+
+// A running host asks each node for its grant every 10 s.
+constexpr Duration kOwnerCountsAsStoppedAfter = 15s;
+// Stopped hosts' copies are packed until this part of the node is free, beyond what repairs need.
+constexpr uint64_t kRoomByPackingDivisor = 16;
+// Before a copy that could not be packed, or would not have shrunk, is read again.
+constexpr Duration kPackingRetryDelay = 30s;
+// Every answer with an owner's credit names up to this many, so it must stay small.
+constexpr int kPackedSegmentsPerReport = 32;
+
 // ---- Scrub ----
 
 // The pause before each pass over the disk. Without it, a small disk would be read all the time.

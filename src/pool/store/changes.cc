@@ -15,6 +15,13 @@ Bytes add_segment(SegmentKey key, const StoredSegment& segment) {
   return encoded([&](auto& change) { *change.mutable_add_segment() = encode(key, segment); });
 }
 
+Bytes release(SegmentKey key, const Bytes& stored) {
+  return encoded([&](auto& change) {
+    *change.mutable_release()->mutable_key() = encode(key);
+    change.mutable_release()->set_release(stored);
+  });
+}
+
 Bytes drop_segment(SegmentKey key) {
   return encoded([&](auto& change) { *change.mutable_drop_segment() = encode(key); });
 }

@@ -6,6 +6,7 @@
 namespace tierswap::pool_change {
 
 Bytes add_segment(SegmentKey key, const StoredSegment& segment);
+Bytes release(SegmentKey key, const Bytes& stored);
 Bytes drop_segment(SegmentKey key);
 Bytes catalog(OwnerId owner, const pb::CatalogUpdate& update);
 Bytes draft(OwnerId owner, const pb::CatalogUpdate& update);

@@ -60,7 +60,9 @@ Task<bool> DiskWatch::can_read() {
     if (!last_probed_ || !tried.insert(*last_probed_).second) break;
     const StoredSegment* segment = store_.find(*last_probed_);
     if (!segment) continue;
-    const uint64_t offset = ++probes_ * kBlockSize % segment->bytes;
+    // The last byte is never omitted.
+    const uint64_t offset =
+        segment->is_packed() ? segment->bytes - 1 : ++probes_ * kBlockSize % segment->bytes;
     if (co_await store_.read(*last_probed_, {offset, 1}, SegmentStore::Cache::bypassed))
       co_return true;
   }

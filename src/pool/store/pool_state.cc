@@ -14,6 +14,7 @@ constexpr uint64_t kBytesPerBlock = 9;
 constexpr uint64_t kBytesPerMember = 320;
 constexpr uint64_t kBytesPerGeneration = 20;  // Beyond what kBytesPerEntry has to spare.
 constexpr uint64_t kBytesPerMaskedRange = 8;
+constexpr uint64_t kBytesPerRelease = 16;
 constexpr uint64_t kBytesPerFormerVariant = 40;
 
 uint64_t proof_bytes_of(const pb::PoolMember& member) {
@@ -22,10 +23,12 @@ uint64_t proof_bytes_of(const pb::PoolMember& member) {
          member.departure().starts().size();
 }
 
-uint64_t bytes_from_refills(const StoredSegment& segment) {
-  if (segment.generation == Serial{}) return 0;
-  uint64_t bytes = kBytesPerGeneration + segment.generation_signature.size() +
-                   segment.masked.size() * kBytesPerMaskedRange;
+uint64_t extra_bytes_of(const StoredSegment& segment) {
+  uint64_t bytes = segment.omitted.count() * kBytesPerMaskedRange;
+  if (!segment.release.empty()) bytes += kBytesPerRelease + segment.release.size();
+  if (segment.generation == Serial{}) return bytes;
+  bytes += kBytesPerGeneration + segment.generation_signature.size() +
+           segment.masked.size() * kBytesPerMaskedRange;
   for (const StoredSegment::Variant& variant : segment.variants) {
     if (variant.former) bytes += kBytesPerFormerVariant + variant.former->signature.size();
   }
@@ -102,6 +105,8 @@ void PoolState::apply(ByteView encoded) {
   switch (change.body_case()) {
     case pb::PoolChange::kAddSegment:
       return add_segment(change.add_segment());
+    case pb::PoolChange::kRelease:
+      return set_release(change.release());
     case pb::PoolChange::kDropSegment:
       return drop_segment(decode(change.drop_segment()));
     case pb::PoolChange::kCatalog:
@@ -169,11 +174,31 @@ void PoolState::add_segment(const pb::StoredSegment& encoded) {
   StoredSegment& segment = segments_[decode(encoded.key())];
   const StoredSegment former = std::exchange(segment, std::move(decoded));
   lock.unlock();
-  if (segment.had_holes) had_holes_.insert(decode(encoded.key()));
-  if (former.had_holes && !segment.had_holes) had_holes_.erase(decode(encoded.key()));
+  const auto list = [key = decode(encoded.key())](std::set<SegmentKey>& keys, bool is_among) {
+    is_among ? void(keys.insert(key)) : void(keys.erase(key));
+  };
+  list(had_holes_, segment.had_holes);
+  list(packed_, segment.is_packed());
+  list(released_, !segment.release.empty() && !segment.is_release_used);
   blocks_ += blocks_in(segment) - blocks_in(former);
-  refill_bytes_ += bytes_from_refills(segment) - bytes_from_refills(former);
+  extra_bytes_ += extra_bytes_of(segment) - extra_bytes_of(former);
   if (on_add_) on_add_(decode(encoded.key()), former);
+}
+
+// The copy may have been refilled or replaced since the change was appended.
+void PoolState::set_release(const pb::PoolChange::SegmentRelease& change) {
+  const auto found = segments_.find(decode(change.key()));
+  pb::Release release;
+  if (found == segments_.end() || !release.ParseFromString(change.release()) ||
+      !found->second.gains_by(release))
+    return;
+  auto& [key, segment] = *found;
+  const std::scoped_lock lock(mutex_);
+  extra_bytes_ -= extra_bytes_of(segment);
+  segment.release = change.release();
+  segment.is_release_used = false;
+  extra_bytes_ += extra_bytes_of(segment);
+  released_.insert(key);
 }
 
 void PoolState::drop_segment(SegmentKey key) {
@@ -182,8 +207,10 @@ void PoolState::drop_segment(SegmentKey key) {
   lock.unlock();
   if (!gone) return;
   had_holes_.erase(key);
+  packed_.erase(key);
+  released_.erase(key);
   blocks_ -= blocks_in(gone.mapped());
-  refill_bytes_ -= bytes_from_refills(gone.mapped());
+  extra_bytes_ -= extra_bytes_of(gone.mapped());
   if (on_drop_) on_drop_(key, gone.mapped());
 }
 
@@ -333,7 +360,7 @@ uint64_t PoolState::checkpoint_bytes() const {
                            silent_peers_.size() + manifests_.size() + signature_samples_.size();
   return entries * kBytesPerEntry +
          checkpoint_bytes_for(segments_.size(), blocks_ + record_log_.extents_size()) +
-         refill_bytes_ + manifest_bytes_ + proof_bytes_ + catalogs_.checkpoint_bytes() +
+         extra_bytes_ + manifest_bytes_ + proof_bytes_ + catalogs_.checkpoint_bytes() +
          drafts_.checkpoint_bytes() + members_.size() * kBytesPerMember +
          heads_.size() * kMaxSealedHeadBytes +
          root_heads_.size() * (kBytesPerEntry + kMaxSealedHeadBytes);

@@ -41,6 +41,8 @@ class PoolState : public Journaled {
   const pb::PoolChange::RecordLog& record_log() const { return record_log_; }
   const Segments& segments() const { return segments_; }
   const std::set<SegmentKey>& segments_that_had_holes() const { return had_holes_; }
+  const std::set<SegmentKey>& packed_segments() const { return packed_; }
+  const std::set<SegmentKey>& segments_with_unused_releases() const { return released_; }
   const std::map<OwnerId, HeldCatalog>& catalogs() const { return catalogs_.all(); }
   const CatalogTable& drafts() const { return drafts_; }
   const std::map<OwnerId, Reservation>& reservations() const { return reservations_; }
@@ -88,6 +90,7 @@ class PoolState : public Journaled {
 
  private:
   void add_segment(const pb::StoredSegment& encoded);
+  void set_release(const pb::PoolChange::SegmentRelease& change);
   void drop_segment(SegmentKey key);
   void set_fence(const pb::PoolChange::Fence& fence);
   void raise_progress(const pb::PoolChange::Progress& change);
@@ -101,6 +104,8 @@ class PoolState : public Journaled {
   pb::PoolChange::RecordLog record_log_;
   Segments segments_;
   std::set<SegmentKey> had_holes_;
+  std::set<SegmentKey> packed_;
+  std::set<SegmentKey> released_;
   CatalogTable catalogs_;
   CatalogTable drafts_;
   std::map<OwnerId, Reservation> reservations_;
@@ -118,7 +123,7 @@ class PoolState : public Journaled {
   pb::RecoveryPhase recovery_phase_ = pb::WHOLE;
 
   uint64_t blocks_ = 0;
-  uint64_t refill_bytes_ = 0;  // What generations and masks add to a checkpoint.
+  uint64_t extra_bytes_ = 0;  // What refills and releases add to a checkpoint.
   uint64_t manifest_bytes_ = 0;
   uint64_t proof_bytes_ = 0;  // Of the signed counters, and the fences' and members' signatures.
   DropHandler on_drop_;

@@ -56,7 +56,9 @@ std::optional<SegmentReader::Place> SegmentReader::locate(const pb::Request& req
       (fence != state_.fences().end() && fence->second > Epoch{request.epoch()}))
     return {};
   const StoredSegment& segment = found->second;
-  if (!segment.variants.empty() || range.offset + range.length > segment.bytes) return {};
+  if (!segment.variants.empty() || segment.is_packed() ||
+      range.offset + range.length > segment.bytes)
+    return {};
   return Place{store_.on_disk(segment, range),
                {.generation = segment.generation, .masked = segment.masked}};
 }

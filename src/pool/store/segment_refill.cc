@@ -119,6 +119,7 @@ Serial masked_generation(const pb::RefillSegment& request) {
 // A mask that an earlier, unfinished refill has left is kept, and lifted with this one.
 Result<RefillPlan> plan_refill(StoredSegment base, uint64_t block_bytes, pb::PutSegment copy,
                                const pb::RefillSegment& request, const Digest& signed_summary) {
+  if (base.is_packed()) return fail(Code::conflict, "this copy is packed, so it has no gaps");
   Bytes& image = *copy.mutable_data();
   if (!is_well_formed(request, image.size()))
     return fail(Code::invalid, "a refill's ranges do not fit its segment");
@@ -170,6 +171,7 @@ SegmentRefill::SegmentRefill(Journal& journal, SegmentStore& store, SegmentKey k
   segment_.generation_signature =
       store.signatures().shorten(key.owner, request.generation_signature());
   segment_.masked = plan_.base.masked;
+  segment_.release.clear();
   commit_generation(masked_generation(request), plan_.masked_blocks);
 }
 

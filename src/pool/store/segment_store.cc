@@ -35,8 +35,16 @@ NewBlock new_block(ByteView data) {
 
 }  // namespace
 
-std::vector<NewBlock> cut_into_blocks(ByteView segment, uint64_t block_bytes) {
+std::vector<NewBlock> cut_into_blocks(ByteView segment, uint64_t block_bytes,
+                                      const Omissions& omitted) {
   std::vector<NewBlock> blocks;
+  if (!omitted.empty()) {
+    blocks = cut_into_blocks(omitted.pack({0, segment.size()}, segment), block_bytes);
+    blocks.resize(divide_up(segment.size(), block_bytes));
+    for (size_t block = 0; block < blocks.size(); ++block)
+      blocks[block].checksum = block_checksum(segment.substr(block * block_bytes, block_bytes));
+    return blocks;
+  }
   for (uint64_t offset = 0; offset < segment.size(); offset += block_bytes)
     blocks.push_back(new_block(segment.substr(offset, block_bytes)));
   return blocks;
@@ -66,7 +74,7 @@ bool touches_a_hole(const pb::PutSegment& copy, ByteRange range) {
 // The state does not change before the journal has started.
 Task<> SegmentStore::claim_extents() {
   for (const auto& [key, segment] : state_.segments()) {
-    for (const StoredSegment::Block& block : segment.blocks) journal_.claim(block.extent);
+    for (const ExtentId extent : segment.extents()) journal_.claim(extent);
     for (const StoredSegment::Variant& variant : segment.variants) {
       journal_.claim(variant.extent);
       count_variant(key.owner, 1);
@@ -75,10 +83,12 @@ Task<> SegmentStore::claim_extents() {
     present_.insert(present_.end(), key);
     count_in(key.owner, segment);
     signatures_.note_in_use(key.owner, segment.generation_signature);
+    if (pb::Release release; release.ParseFromString(segment.release))
+      signatures_.note_in_use(key.owner, release.signature());
     if (present_.size() % tuning::kClaimedSegmentsPerYield == 0) co_await loop_.yield();
   }
   state_.on_drop([this](SegmentKey key, const StoredSegment& segment) { forget(key, segment); });
-  state_.on_add(std::bind_front(&SegmentStore::release_variants, this));
+  state_.on_add(std::bind_front(&SegmentStore::note_changed, this));
 }
 
 Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, std::vector<NewBlock> blocks,
@@ -94,7 +104,8 @@ Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, std::vector
     return fail(Code::conflict, "this node has a segment of that name already");
   }
   const uint64_t block_bytes = journal_.extent_bytes();
-  if (divide_up(data.size(), block_bytes) > journal_.free_extents()) {
+  const Omissions omitted = Omissions::of(put);
+  if (divide_up(data.size() - omitted.bytes(), block_bytes) > journal_.free_extents()) {
     return fail(Code::no_space, "the pool node's disk is full; add a pool node");
   }
   if (!has_possible_holes(put))
@@ -103,7 +114,9 @@ Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, std::vector
                         .slots = put.slots(),
                         .original = original,
                         .had_holes = !put.holes().empty(),
-                        .generation = generation};
+                        .generation = generation,
+                        .omitted = omitted};
+  if (put.has_release()) segment.release = shorten(owner, put.release());
   if (segment.generation != Serial{})
     segment.generation_signature = signatures_.shorten(owner, put.generation_signature());
   if (replaces && completion) {
@@ -115,13 +128,10 @@ Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, std::vector
   }
   if (replaces) drop(key);
   for (uint64_t offset = 0; offset < data.size(); offset += block_bytes) {
-    const std::optional<ExtentId> extent = journal_.allocate();
-    if (!extent) broken("a free extent can be allocated");
     NewBlock& block = blocks.at(offset / block_bytes);
     // A hole of another size does not tell this block's right checksum. A wrong one keeps it bad.
-    const uint32_t sum = block.checksum;
-    segment.blocks.push_back({*extent, touches_a_hole(put, {offset, block_bytes}) ? ~sum : sum});
-    write(*extent, std::move(block));
+    if (touches_a_hole(put, {offset, block_bytes})) block.checksum = ~block.checksum;
+    segment.blocks.push_back(place(std::move(block)));
   }
   for (const pb::Hole& hole : put.holes()) {
     if (is_block(hole, data.size()))
@@ -134,11 +144,97 @@ Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, std::vector
   return {};
 }
 
+StoredSegment::Block SegmentStore::place(NewBlock block) {
+  const uint32_t sum = block.checksum;
+  if (block.padded.empty()) return {StoredSegment::kNoExtent, sum};
+  const std::optional<ExtentId> extent = journal_.allocate();
+  if (!extent) broken("a free extent can be allocated");
+  write(*extent, std::move(block));
+  return {*extent, sum};
+}
+
+Bytes SegmentStore::shorten(OwnerId owner, const pb::Release& release) {
+  pb::Release kept;
+  *kept.mutable_below() = encode(decode(release.below()));
+  kept.set_needed(release.needed());
+  kept.set_signature(signatures_.shorten(owner, release.signature()));
+  return kept.SerializeAsString();
+}
+
+void SegmentStore::add_release(OwnerId owner, const pb::Release& release) {
+  journal_.append(pool_change::release({owner, decode(release.name())}, shorten(owner, release)));
+}
+
+pb::Release SegmentStore::release_of(SegmentKey key, const StoredSegment& segment) const {
+  pb::Release release;
+  release.ParseFromString(segment.release);
+  *release.mutable_name() = encode(key.name);
+  release.set_signature(signatures_.restore(key.owner, release.signature()));
+  return release;
+}
+
+// No change names the new extents until they have been read back, so a crash frees them.
+Task<Result<>> SegmentStore::pack(SegmentKey key, ByteView image, Omissions omitted) {
+  const ByteRange all{0, image.size()};
+  const Bytes stored = omitted.pack(all, image);
+  if (changing_variants_.contains(key)) co_return fail(Code::conflict);
+  if (divide_up(stored.size(), journal_.extent_bytes()) > journal_.free_extents())
+    co_return fail(Code::no_space);
+  StoredSegment packed = *find(key);
+  packed.had_holes = false;
+  packed.masked.clear();
+  packed.variants.clear();
+  packed.blocks.clear();
+  for (NewBlock& block :
+       cut_into_blocks(omitted.unpack(all, stored), journal_.extent_bytes(), omitted))
+    packed.blocks.push_back(place(std::move(block)));
+  packed.omitted = std::move(omitted);
+  changing_.insert(key);
+  count_in(key.owner, packed);
+  on_use_changed_(key.owner);
+
+  co_await journal_.durable();
+  const Promise<Result<Bytes>> read_back;
+  reads_.read({key, packed.generation, on_disk(packed, all), Cache::bypassed}, read_back);
+  const bool reads_right = co_await read_back.future() == stored;
+  const StoredSegment* former = find(key);
+  if (reads_right && former) {
+    packed.is_release_used = packed.release == former->release;
+    packed.release = former->release;
+    journal_.append(pool_change::add_segment(key, packed));
+    co_await journal_.durable();
+  } else {
+    release_extents(key.owner, packed);
+  }
+  changing_.erase(key);
+  if (!reads_right) co_return fail(Code::corrupt, "the disk does not return what was written");
+  co_return {};
+}
+
+void SegmentStore::note_changed(SegmentKey key, const StoredSegment& former) {
+  release_variants(key, former);
+  if (!former.blocks.empty() && !former.is_in_same_place(state_.segments().at(key)))
+    release_extents(key.owner, former);
+}
+
 void SegmentStore::count_in(OwnerId owner, const StoredSegment& segment) {
-  usage_[owner].bytes += space_for(segment.bytes);
-  if (segment.original) usage_[owner].original_bytes += space_for(segment.bytes);
+  const uint64_t space = space_for(segment.stored_bytes());
+  usage_[owner].bytes += space;
+  if (segment.original) usage_[owner].original_bytes += space;
   ++usage_[owner].segments;
-  used_ += space_for(segment.bytes);
+  used_ += space;
+}
+
+void SegmentStore::release_extents(OwnerId owner, const StoredSegment& segment) {
+  for (const ExtentId extent : segment.extents()) {
+    if (inherited_.erase(extent) == 0) journal_.release(extent);
+  }
+  const uint64_t space = space_for(segment.stored_bytes());
+  usage_[owner].bytes -= space;
+  if (segment.original) usage_[owner].original_bytes -= space;
+  --usage_[owner].segments;
+  used_ -= space;
+  on_use_changed_(owner);
 }
 
 void SegmentStore::count_variant(OwnerId owner, int sign) {
@@ -193,16 +289,9 @@ void SegmentStore::drop(SegmentKey key) {
 }
 
 void SegmentStore::forget(SegmentKey key, const StoredSegment& segment) {
-  for (const StoredSegment::Block& block : segment.blocks) {
-    if (inherited_.erase(block.extent) == 0) journal_.release(block.extent);
-  }
-  release_variants(key, segment);
   dropping_.erase(dropping_.find(key));
-  usage_[key.owner].bytes -= space_for(segment.bytes);
-  if (segment.original) usage_[key.owner].original_bytes -= space_for(segment.bytes);
-  --usage_[key.owner].segments;
-  used_ -= space_for(segment.bytes);
-  on_use_changed_(key.owner);
+  release_extents(key.owner, segment);
+  release_variants(key, segment);
 }
 
 const StoredSegment* SegmentStore::find(SegmentKey key) const {
@@ -255,7 +344,11 @@ Task<Result<Bytes>> SegmentStore::read(SegmentKey key, ByteRange range, Cache ca
   if (!data) co_return fail(Code::corrupt, data.error().message);
   // If it was dropped meanwhile, its extents may hold another owner's bytes by now.
   segment = find(key);
-  if (!segment || on_disk(*segment, range, variant) != runs) co_return fail(Code::not_found);
+  if (!segment || on_disk(*segment, range, variant) != runs) {
+    if (!segment || !segment->is_packed()) co_return fail(Code::not_found);
+    co_return co_await read(key, range, cache, variant);  // It has only moved.
+  }
+  *data = segment->omitted.unpack(range, std::move(*data));
   mask.apply_mask(range.offset, *data);
   co_return data;
 }
@@ -289,18 +382,29 @@ std::vector<ByteRange> SegmentStore::on_disk(const StoredSegment& segment, ByteR
   const uint64_t block_bytes = journal_.extent_bytes();
   const uint64_t end = std::min<uint64_t>(range.offset + range.length, segment.bytes);
   std::vector<ByteRange> runs;
+  const auto add_run = [&](ExtentId extent, uint64_t at, uint64_t length) {
+    const uint64_t offset = journal_.offset_of(extent) + at % block_bytes;
+    if (runs.empty() || runs.back().offset + runs.back().length != offset)
+      runs.push_back({.offset = offset});
+    runs.back().length += length;
+  };
   for (uint64_t at = range.offset; at < end;) {
-    const uint64_t within = at % block_bytes;
     const size_t block = at / block_bytes;
     const uint32_t choices = 1 + segment.variants_of(block);
-    const uint64_t offset =
-        journal_.offset_of(segment.extent_of(block, variant % choices)) + within;
+    const StoredSegment::Variant* chosen = segment.variant_of(block, variant % choices);
     variant /= choices;
-    const uint64_t length = std::min(block_bytes - within, end - at);
-    if (runs.empty() || runs.back().offset + runs.back().length != offset) {
-      runs.push_back({.offset = offset});
+    const uint64_t length = std::min(block_bytes - at % block_bytes, end - at);
+    for (const auto [piece, packed_at] : segment.omitted.stored_of({at, length})) {
+      if (chosen) {  // A variant is never packed.
+        add_run(chosen->extent, piece.offset, piece.length);
+        continue;
+      }
+      const size_t first = packed_at / block_bytes;
+      const uint64_t in_first = std::min(block_bytes - packed_at % block_bytes, piece.length);
+      add_run(segment.blocks[first].extent, packed_at, in_first);
+      if (in_first < piece.length)
+        add_run(segment.blocks[first + 1].extent, 0, piece.length - in_first);
     }
-    runs.back().length += length;
     at += length;
   }
   return runs;
@@ -321,10 +425,16 @@ Task<Result<Bytes>> SegmentStore::salvage(SegmentKey key, ByteRange range, Cache
   const std::vector<ByteRange> runs = on_disk(*segment, range, variant);
   const auto how = cache == Cache::bypassed ? &Nvm::read_uncached : &Nvm::read;
   Bytes data;
-  for (const ByteRange run : runs)
-    data += (co_await tierswap::salvage(nvm_, run.offset, run.length, how)).bytes;
+  for (const auto [offset, length] : runs) {
+    const uint64_t lead = offset % kSectorSize;
+    data.append((co_await tierswap::salvage(nvm_, offset - lead, lead + length, how)).bytes, lead);
+  }
   segment = find(key);
-  if (!segment || on_disk(*segment, range, variant) != runs) co_return fail(Code::not_found);
+  if (!segment || on_disk(*segment, range, variant) != runs) {
+    if (!segment || !segment->is_packed()) co_return fail(Code::not_found);
+    co_return co_await salvage(key, range, cache, variant);
+  }
+  data = segment->omitted.unpack(range, std::move(data));
   segment->apply_mask(range.offset, data);
   co_return data;
 }
@@ -339,6 +449,7 @@ bool SegmentStore::is_right(const StoredSegment& segment, size_t block, ByteView
 
 // In place, so it needs no space. A torn write can only make more of the block right.
 void SegmentStore::rewrite(const StoredSegment& segment, size_t block, ByteView data) {
+  ensure(!segment.is_packed(), "a packed copy is not mended in place");
   write(segment.blocks[block].extent, new_block(data));
 }
 

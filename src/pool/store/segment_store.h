@@ -24,10 +24,12 @@ bool touches_a_hole(const pb::PutSegment& copy, ByteRange range);
 // A block of a segment, as it goes to the disk.
 struct NewBlock {
   uint32_t checksum = 0;
-  Bytes padded;
+  Bytes padded;  // For its extent. Empty if it has none.
   uint64_t padded_checksum = 0;
 };
-std::vector<NewBlock> cut_into_blocks(ByteView segment, uint64_t block_bytes);  // On any thread.
+// Any thread may call this.
+std::vector<NewBlock> cut_into_blocks(ByteView segment, uint64_t block_bytes,
+                                      const Omissions& omitted = {});
 
 // Present if a copy is known to have the records of the one that it replaces. It lists
 // that one's blocks which stay as variants, since they may yet be needed.
@@ -49,6 +51,12 @@ class SegmentStore {
   Result<> add(OwnerId owner, const pb::PutSegment& put, std::vector<NewBlock> blocks,
                bool original, const Completion& completion = {});
   void drop(SegmentKey key);
+  // The release must be signed by the segment's owner.
+  void add_release(OwnerId owner, const pb::Release& release);
+  pb::Release release_of(SegmentKey key, const StoredSegment& segment) const;
+  // Writes the copy anew from `image`, without these bytes. The former extents are given up only
+  // once the new ones have read right, and reads go on meanwhile. The copy must be at rest.
+  Task<Result<>> pack(SegmentKey key, ByteView image, Omissions omitted);
   void on_drop(std::function<void(SegmentKey)> callback) { on_drop_ = std::move(callback); }
   // Called after every change to used_by().
   void on_use_changed(std::function<void(OwnerId)> callback) {
@@ -80,17 +88,16 @@ class SegmentStore {
 
   // For checking and mending, block by block. The segment must be one that find() finds.
   ByteRange range_of(const StoredSegment& segment, size_t block) const;
-  // As read(), but a sector that cannot be read comes back as zeros. The range must begin
-  // with a sector.
+  // As read(), but a sector that cannot be read comes back as zeros.
   Task<Result<Bytes>> salvage(SegmentKey key, ByteRange range, Cache cache = Cache::may_answer,
                               uint32_t variant = 0);
   // So that the next reads of the block get what the device has.
   void forget_cached(const StoredSegment& segment, size_t block);
-  // Any thread may call this.
+  // Of the bytes in the range that are stored. Any thread may call this.
   std::vector<ByteRange> on_disk(const StoredSegment& segment, ByteRange range,
                                  uint32_t variant = 0) const;
   static bool is_right(const StoredSegment& segment, size_t block, ByteView data);
-  void rewrite(const StoredSegment& segment, size_t block, ByteView data);
+  void rewrite(const StoredSegment& segment, size_t block, ByteView data);  // Unless it is packed.
   // Keeps only these of the segment's variants, and adds others as far as extents are free. The
   // segment must be at rest. It does nothing while an earlier such change is pending.
   using NewVariants = std::vector<std::pair<uint32_t, Bytes>>;  // By block.
@@ -113,6 +120,10 @@ class SegmentStore {
   };
 
   void count_in(OwnerId owner, const StoredSegment& segment);
+  void release_extents(OwnerId owner, const StoredSegment& segment);
+  void note_changed(SegmentKey key, const StoredSegment& former);
+  Bytes shorten(OwnerId owner, const pb::Release& release);
+  StoredSegment::Block place(NewBlock block);
   void count_variant(OwnerId owner, int sign);
   void release_variants(SegmentKey key, const StoredSegment& former);
   bool is_block(const pb::Hole& hole, uint64_t segment_bytes) const;

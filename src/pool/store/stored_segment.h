@@ -3,12 +3,15 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <vector>
 
+#include "format/bitmap.h"
 #include "format/checksum.h"
 #include "format/pool.pb.h"
 #include "format/serial.h"
 #include "journal/journal.h"
+#include "pool/store/omissions.h"
 
 namespace tierswap {
 
@@ -33,8 +36,11 @@ inline pb::SegmentKey encode(SegmentKey key) {
 
 inline uint32_t block_checksum(ByteView data) { return static_cast<uint32_t>(checksum(data)); }
 
-// A segment is cut into blocks of one extent each, which need not be adjacent.
+// A segment is cut into blocks of one extent each, which need not be adjacent. A packed copy has
+// as many blocks, but what it stores of them fills only the extents of the first few.
 struct StoredSegment {
+  static constexpr ExtentId kNoExtent{UINT32_MAX};
+
   struct Block {
     ExtentId extent{};
     uint32_t checksum = 0;
@@ -55,6 +61,24 @@ struct StoredSegment {
     bool operator==(const Variant&) const = default;
   };
 
+  bool is_packed() const { return !omitted.empty(); }
+  uint64_t stored_bytes() const { return bytes - omitted.bytes(); }
+  auto extents() const {
+    return blocks | std::views::transform(&Block::extent) |
+           std::views::take_while([](ExtentId it) { return it != kNoExtent; });
+  }
+  bool is_in_same_place(const StoredSegment& other) const {
+    return blocks.front().extent == other.blocks.front().extent;
+  }
+  // A release must cover this generation, and may only add to the one before it.
+  bool gains_by(const pb::Release& offered) const {
+    pb::Release held;
+    held.ParseFromString(release);
+    return generation < decode(offered.below()) &&
+           (release.empty() || (is_subset(offered.needed(), held.needed()) &&
+                                !is_subset(held.needed(), offered.needed())));
+  }
+
   uint32_t variants_of(size_t block) const {
     return std::ranges::count(variants, block, &Variant::block);
   }
@@ -64,10 +88,6 @@ struct StoredSegment {
       if (number > 0 && variant.block == block && --number == 0) return &variant;
     }
     return nullptr;
-  }
-  ExtentId extent_of(size_t block, uint32_t number) const {
-    const Variant* variant = variant_of(block, number);
-    return variant ? variant->extent : blocks[block].extent;
   }
 
   // Zeroes the masked part of bytes that were read from this offset of the segment.
@@ -81,8 +101,9 @@ struct StoredSegment {
 
   uint32_t bytes = 0;
   uint32_t slots = 0;
-  bool original = false;   // Put here by its owner, not by a repair.
-  bool had_holes = false;  // It arrived with bad blocks, and may still have them.
+  bool original = false;         // Put here by its owner, not by a repair.
+  bool had_holes = false;        // It arrived with bad blocks, and may still have them.
+  bool is_release_used = false;  // Packing it again would free nothing.
   std::vector<Block> blocks;
   // With the name, it stands for one content. A higher one has every record of a lower one that is
   // still live.
@@ -90,6 +111,8 @@ struct StoredSegment {
   Bytes generation_signature;     // The owner's, shortened. No node takes a copy without it.
   std::vector<ByteRange> masked;  // See segment_refill.h.
   std::vector<Variant> variants;
+  Bytes release;  // The owner's last, as in pb::StoredSegment. A refill ends it.
+  Omissions omitted;
 };
 
 inline StoredSegment decode(const pb::StoredSegment& encoded) {
@@ -97,10 +120,15 @@ inline StoredSegment decode(const pb::StoredSegment& encoded) {
                         .slots = encoded.slots(),
                         .original = encoded.original(),
                         .had_holes = encoded.had_holes()};
-  segment.blocks.reserve(encoded.extents_size());
-  for (int i = 0; i < std::min(encoded.extents_size(), encoded.checksums_size()); ++i) {
-    segment.blocks.push_back({ExtentId{encoded.extents(i)}, encoded.checksums(i)});
+  segment.blocks.reserve(encoded.checksums_size());
+  for (int i = 0; i < encoded.checksums_size(); ++i) {
+    segment.blocks.push_back(
+        {i < encoded.extents_size() ? ExtentId{encoded.extents(i)} : StoredSegment::kNoExtent,
+         encoded.checksums(i)});
   }
+  segment.release = encoded.release();
+  segment.is_release_used = encoded.is_release_used();
+  segment.omitted = Omissions::of(encoded);
   segment.generation = decode(encoded.generation());
   segment.generation_signature = encoded.generation_signature();
   for (int i = 0; i < std::min(encoded.masked_offsets_size(), encoded.masked_lengths_size()); ++i) {
@@ -120,10 +148,11 @@ inline pb::StoredSegment encode(SegmentKey key, const StoredSegment& segment) {
   encoded.set_slots(segment.slots);
   encoded.set_original(segment.original);
   encoded.set_had_holes(segment.had_holes);
-  for (const StoredSegment::Block& block : segment.blocks) {
-    encoded.add_extents(std::to_underlying(block.extent));
-    encoded.add_checksums(block.checksum);
-  }
+  for (const ExtentId extent : segment.extents()) encoded.add_extents(std::to_underlying(extent));
+  for (const StoredSegment::Block& block : segment.blocks) encoded.add_checksums(block.checksum);
+  encoded.set_release(segment.release);
+  encoded.set_is_release_used(segment.is_release_used);
+  segment.omitted.add_to(encoded);
   if (segment.generation != Serial{}) *encoded.mutable_generation() = encode(segment.generation);
   encoded.set_generation_signature(segment.generation_signature);
   for (const auto [offset, length] : segment.masked) {

@@ -14,8 +14,12 @@ That of [Z17](1217-z17-a-rebooted-host-keeps-dead-segments.md): a rebooted host 
 
 ## Fix
 
-Open. None was tried. Leave VMs that are being removed out of `may_be_wrong_disk`, in `src/host/shard/shard.cc`.
+A VM that is being removed no longer makes a host spare its segments. Its removal is on this disk, so no guest of it lives on at a machine that this one is a clone of.
 
 ## Test
 
-`StuckSpace.TheLastVmsSegmentsGoAlthoughItsHostRebootsDuringTheRemoval` is expected to fail. In the simulator it failed with all of 24 seeds, and passed when the boot id stayed the same.
+`StuckSpace.TheLastVmsSegmentsGoAlthoughItsHostRebootsDuringTheRemoval` failed with all of 24 seeds without the fix.
+
+## Cost
+
+None.

@@ -22,24 +22,22 @@ TEST(StuckSpace, ADrainOfAFullPoolEndsOnceALikeNodeHasJoined) {
 }
 
 TEST(StuckSpace, TheLastVmsSegmentsGoAlthoughItsHostRebootsDuringTheRemoval) {
-  expect_known_bug("K90", "dead segments stay", [] {
-    SwapDisks run({});
-    Host& host = run.host(0);
-    Tenant& disk = run.add(host, 500);
-    ASSERT_TRUE(run.saves_all(disk));
-    disk.space()->record_as_memory();
-    run.world.run_for(2s);
-    const auto last_change = [&] { return host.computer().rollback_marker.counter->last_change(); };
-    const CommitCounter before = last_change();
-    host.order_removal(disk.model.spec.name());
-    ASSERT_TRUE(run.world.run_until([&] { return last_change() > before; }));
-    host.lose_power();
-    ++host.kernel_boots;
-    host.start();
-    run.world.run_for(180s);
-    ASSERT_TRUE(host.serving() && host.shard().status().vms().empty());
-    EXPECT_EQ(leftover_data(run.cluster), "") << "dead segments stay";
-  });
+  SwapDisks run({});
+  Host& host = run.host(0);
+  Tenant& disk = run.add(host, 500);
+  ASSERT_TRUE(run.saves_all(disk));
+  disk.space()->record_as_memory();
+  run.world.run_for(2s);
+  const auto last_change = [&] { return host.computer().rollback_marker.counter->last_change(); };
+  const CommitCounter before = last_change();
+  host.order_removal(disk.model.spec.name());
+  ASSERT_TRUE(run.world.run_until([&] { return last_change() > before; }));
+  host.lose_power();
+  ++host.kernel_boots;
+  host.start();
+  run.world.run_for(180s);
+  ASSERT_TRUE(host.serving() && host.shard().status().vms().empty());
+  EXPECT_EQ(leftover_data(run.cluster), "") << "dead segments stay";
 }
 
 }  // namespace

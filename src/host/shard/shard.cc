@@ -216,7 +216,8 @@ Task<> Shard::Parts::begin_recording(const StartPlan& plan, bool has_discarded) 
   // Guests that live on at another machine look dead from here, so their pages are freed. Their own
   // disk may yet come back.
   const auto is_freed_unasked = [](const auto& it) {
-    return it.second.spec.is_memory() || is_transient(it.second.spec);
+    const VmState& vm = it.second;
+    return !vm.is_being_removed && (vm.spec.is_memory() || is_transient(vm.spec));
   };
   const bool may_be_wrong_disk =
       index_writer.is_stand_in() || (index_writer.is_unchanged() && start_state.may_have_moved() &&

@@ -33,27 +33,25 @@ TEST(RareWait, ADiskComesBackWithAnUnrecordedFirstWrite) {
 }
 
 // A recovered host deletes no segment until its first change, since its own disk may come back.
-// Once it has restarted, its catalogs no longer say which were dead before the recovery either.
-TEST(RareWait, AnIdleRecoveredHostLeavesItsDeadSegmentsInThePool) {
-  expect_known_bug("W2", "dead segments stay", [] {
-    Script script;
-    const auto used_bytes = [&] {
-      script.world.run_for(60s);
-      return script.node(0).status().used_bytes();
-    };
-    const Image old = script.node(0).computer().disk.durable();
-    script.node(0).kill();
-    for (const PageNo page : script.pages_where(&PageLocation::in_pool))
-      ASSERT_TRUE(script.free(page));
-    script.replace_disk(script.host);
+// But its catalogs go on saying which were dead before the recovery.
+TEST(RareWait, AnIdleRecoveredHostStillKnowsItsDeadSegmentsAfterARestart) {
+  Script script;
+  const auto used_bytes = [&] {
     script.world.run_for(60s);
-    script.host.kill();
-    script.host.start();
-    ASSERT_TRUE(script.host_comes_back());
-    script.world.run_for(5s);
-    script.replace_disk(script.node(0), old);
-    EXPECT_EQ(used_bytes(), 0) << "dead segments stay";
-  });
+    return script.node(0).status().used_bytes();
+  };
+  const Image old = script.node(0).computer().disk.durable();
+  script.node(0).kill();
+  for (const PageNo page : script.pages_where(&PageLocation::in_pool))
+    ASSERT_TRUE(script.free(page));
+  script.replace_disk(script.host);
+  script.world.run_for(60s);
+  script.host.kill();
+  script.host.start();
+  ASSERT_TRUE(script.host_comes_back());
+  script.world.run_for(5s);
+  script.replace_disk(script.node(0), old);
+  EXPECT_EQ(used_bytes(), 0) << "dead segments stay";
 }
 
 }  // namespace

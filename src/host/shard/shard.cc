@@ -118,6 +118,11 @@ Task<> Shard::Parts::begin_epoch(const StartPlan& plan) {
   start_state.set_is_open_ended(verdict.is_open_ended);
   *start_state.mutable_recovered_from() =
       recovers ? encode(verdict.recovered_from) : earlier.recovered_from();
+  if (recovers && plan.inheritance.catalog.has_horizon()) {
+    *start_state.mutable_inherited_horizon() = plan.inheritance.catalog.horizon();
+  } else if (!recovers && earlier.has_inherited_horizon()) {
+    *start_state.mutable_inherited_horizon() = earlier.inherited_horizon();
+  }
   start_state.set_may_have_moved((earlier.may_have_moved() && index_writer.is_unchanged()) ||
                                  verdict.outlasts_lease);
   pb::HostChange change;
@@ -225,7 +230,8 @@ Task<> Shard::Parts::begin_recording(const StartPlan& plan, bool has_discarded) 
   // A host without VMs may never make a change, and no VM of a returning disk needs its segments.
   reclaimer.emplace(machine.loop, *ledger, pool->uploader, index, index_writer,
                     may_be_wrong_disk && !has_discarded && !index.vms().empty(),
-                    decode(plan.inheritance.catalog.horizon()));
+                    std::max(decode(plan.inheritance.catalog.horizon()),
+                             decode(start_state.inherited_horizon())));
   co_await ledger->begin_recording(
       make_manifest(index, {plan.epoch, 0}, index_writer.swap_out_base()));
 }

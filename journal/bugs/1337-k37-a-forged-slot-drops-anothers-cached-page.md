@@ -14,8 +14,12 @@ The DRAM tier drops an entry by its version alone.
 
 ## Fix
 
-Open. None was tried. Compare the VM there too, as reads do.
+Every call of the DRAM tier now names the VM, and passes over another's page. That also covers a page's heat, prefetching and `vm map`.
 
 ## Test
 
-`ForgedSlot.TakesNoPageOfAnotherVmOutOfDram` is expected to fail. In the simulator it failed with all of 30 seeds, and passed without the forgery.
+`ForgedSlot.TakesNoPageOfAnotherVmOutOfDram` failed with all of 30 seeds without the fix.
+
+## Cost
+
+None.

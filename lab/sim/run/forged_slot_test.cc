@@ -1,9 +1,10 @@
 // A pool node that is broken into, and has guessed the tag of a slot that it forges.
+#include <gtest/gtest.h>
+
 #include "format/messages.pb.h"
 #include "format/plain.h"
 #include "format/segment.h"
 #include "sim/faults/faults.h"
-#include "sim/run/test_known_bug.h"
 #include "sim/run/test_swap_disks.h"
 
 namespace tierswap::sim {
@@ -50,22 +51,20 @@ struct Forgery : SwapDisks {
 };
 
 TEST(ForgedSlot, TakesNoPageOfAnotherVmOutOfDram) {
-  expect_known_bug("K37", "the other VM's page has left DRAM", [] {
-    Forgery run;
-    Tenant& one = run.add(run.host(0), 100);
-    Tenant& other = run.add(run.host(0), 500);
-    ASSERT_TRUE(run.saves_all(one) && run.saves_all(other));
-    run.world.run_for(2s);
-    const PageNo own = run.pool_page_of(one);
-    const PageNo theirs = run.pool_page_of(other);
-    const auto read = [&] { return run.world.run(other.space()->swap_in(theirs, Need::read)); };
-    run.recover_with({.page = own, .vm = one.model.id(), .version = read().value().version});
-    for (int reads = 0; reads < 4; ++reads) ASSERT_TRUE(read());
-    const uint64_t cached = run.host(0).dram_tier_bytes();
-    ASSERT_GT(cached, 0);
-    ASSERT_TRUE(run.world.run(one.space()->free({own, 1}, kNever)));
-    EXPECT_GE(run.host(0).dram_tier_bytes(), cached) << "the other VM's page has left DRAM";
-  });
+  Forgery run;
+  Tenant& one = run.add(run.host(0), 100);
+  Tenant& other = run.add(run.host(0), 500);
+  ASSERT_TRUE(run.saves_all(one) && run.saves_all(other));
+  run.world.run_for(2s);
+  const PageNo own = run.pool_page_of(one);
+  const PageNo theirs = run.pool_page_of(other);
+  const auto read = [&] { return run.world.run(other.space()->swap_in(theirs, Need::read)); };
+  run.recover_with({.page = own, .vm = one.model.id(), .version = read().value().version});
+  for (int reads = 0; reads < 4; ++reads) ASSERT_TRUE(read());
+  const uint64_t cached = run.host(0).dram_tier_bytes();
+  ASSERT_GT(cached, 0);
+  ASSERT_TRUE(run.world.run(one.space()->free({own, 1}, kNever)));
+  EXPECT_GE(run.host(0).dram_tier_bytes(), cached) << "the other VM's page has left DRAM";
 }
 
 }  // namespace

@@ -245,7 +245,7 @@ void Index::set_page(VmState& vm, PageNo page, PageEntry entry) {
   // This comes last, or the extent of a page that returns to its fallback would be freed.
   drop_fallbacks({vm.id(), page});
   if (entry == old) return;
-  if (old.location.is_stored() && old.version != entry.version) on_version_gone(old.version);
+  if (old.location.is_stored() && old.version != entry.version) on_version_gone(vm, old.version);
   // A read may have warmed the page since its free was submitted, and heat takes memory.
   if (entry.location.is_zero() && !vm.table.is_in_guest(page)) vm.forget_heat(page, loop_.now());
 }

@@ -69,7 +69,7 @@ class Index final : public Journaled {
 
   // Called while a change is applied.
   std::function<void(ExtentId)> on_extent_emptied = [](ExtentId) {};
-  std::function<void(Version)> on_version_gone = [](Version) {};
+  std::function<void(const VmState&, Version)> on_version_gone = [](const VmState&, Version) {};
   // Optional, for the simulator: a page has moved from local NVM to this slot of a segment.
   std::function<void(VmId, PageNo, Serial, uint32_t)> on_demoted;
 

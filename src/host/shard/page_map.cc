@@ -15,7 +15,7 @@ void count_stored(VmState& vm, const DramTier& dram, PageNo page, Time now,
   const PageEntry entry = vm.table.get(page);
   if (entry.location.is_lost()) stretch.set_lost(stretch.lost() + 1);
   if (!entry.location.is_stored()) return;
-  if (dram.find(entry.version)) {
+  if (dram.find(vm, entry.version)) {
     stretch.set_dram(stretch.dram() + 1);
   } else if (entry.location.is_local()) {
     stretch.set_local(stretch.local() + 1);

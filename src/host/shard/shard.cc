@@ -325,7 +325,9 @@ Shard::Shard(Machine machine, ShardOptions options, Callbacks callbacks,
   parts_.reset(new Parts{machine, std::move(options), std::move(callbacks), is_preloaded, stored});
   set_memory_cap(parts_->options.memory_cap_bytes);
   parts_->wait.set("its journal to be read");
-  parts_->index.on_version_gone = [this](Version version) { parts_->dram.erase(version); };
+  parts_->index.on_version_gone = [this](const VmState& vm, Version version) {
+    parts_->dram.erase(vm, version);
+  };
 }
 
 Shard::~Shard() = default;

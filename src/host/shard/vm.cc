@@ -308,7 +308,7 @@ pb::StallCause Vm::stall_cause() const {
 
 void Vm::prefetch(PageNo page) {
   const PageEntry entry = state_.table.get(page);
-  if (is_overloaded() || !entry.location.is_stored() || dram_.find(entry.version)) return;
+  if (is_overloaded() || !entry.location.is_stored() || dram_.find(state_, entry.version)) return;
   if (prefetches_.size() < tuning::kMaxPrefetchesPerVm) prefetches_.spawn(fetch_into_dram(page));
 }
 
@@ -403,7 +403,7 @@ void Vm::note_resident(PageNo page, Need need) {
   const PageEntry entry = state_.table.get(page);
   if (!entry.location.is_stored()) return;
   index_writer_.set_in_guest(state_, page, true);
-  dram_.erase(entry.version);
+  dram_.erase(state_, entry.version);
   const Tier tier = entry.location.in_pool() ? Tier::pool : Tier::local;
   // A write fault does not show that the copy will be stale: KVM makes one for a read too.
   const bool keeps_copy = state_.ranking->keeps_copy(state_.table.heat_or_none(page), need, tier);

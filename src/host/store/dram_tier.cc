@@ -57,14 +57,14 @@ CachedPage* DramTier::find_page(Version version) const {
   return found == positions.end() ? nullptr : found->second;
 }
 
-std::optional<ByteView> DramTier::find(Version version) const {
-  const CachedPage* page = find_page(version);
-  return page ? std::optional(page->packed()) : std::nullopt;
+CachedPage* DramTier::find_page(const VmState& vm, Version version) const {
+  CachedPage* page = find_page(version);
+  return page && page->vm == &vm ? page : nullptr;
 }
 
 std::optional<ByteView> DramTier::find(const VmState& vm, Version version) const {
-  const CachedPage* page = find_page(version);
-  return page && page->vm == &vm ? std::optional(page->packed()) : std::nullopt;
+  const CachedPage* page = find_page(vm, version);
+  return page ? std::optional(page->packed()) : std::nullopt;
 }
 
 std::optional<PackedPage> DramTier::copy_of(const VmState& vm, Version version) const {
@@ -75,7 +75,7 @@ std::optional<PackedPage> DramTier::copy_of(const VmState& vm, Version version) 
 void DramTier::offer(VmState& vm, PageNo page, const PackedPage& contents) {
   const Version version = vm.table.get(page).version;
   if (version == Version::none) return;
-  if (find(version)) return update_heat(vm, page);
+  if (find_page(version)) return update_heat(vm, page);
   const Time now = loop_.now();
   while (!has_room_for(contents)) {
     if (slots_.count() == 0) return;
@@ -93,8 +93,12 @@ void DramTier::offer(VmState& vm, PageNo page, const PackedPage& contents) {
 }
 
 void DramTier::update_heat(const VmState& vm, PageNo page) {
-  if (CachedPage* cached = find_page(vm.table.get(page).version))
+  if (CachedPage* cached = find_page(vm, vm.table.get(page).version))
     cached->heat = vm.table.heat_or_none(page);
+}
+
+void DramTier::erase(const VmState& vm, Version version) {
+  if (find_page(vm, version)) erase(version);
 }
 
 void DramTier::erase(Version version) {

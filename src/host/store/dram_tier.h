@@ -4,6 +4,9 @@
 // It is keyed by version, so it cannot return other contents than were asked for. The index tells
 // it when a version is gone. Its capacity is its share of the MemoryBudget, and shrinks while
 // guests would gain more from the same memory uncompressed.
+//
+// A recovery takes versions from the pool, where a node that lies can name another VM's. So every
+// call passes over a page that is not its VM's.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -20,9 +23,6 @@ class DramTier final : MemoryBudget::User {
   DramTier(Loop& loop, MemoryBudget& budget, uint64_t max_bytes);
 
   // Valid until the tier next changes.
-  std::optional<ByteView> find(Version version) const;
-  // These two are for the contents. A recovery takes versions from the pool, where a node that lies
-  // can name another VM's, so they pass over a page that is not this VM's.
   std::optional<ByteView> find(const VmState& vm, Version version) const;
   std::optional<PackedPage> copy_of(const VmState& vm, Version version) const;  // Any thread.
   // Takes the page's present contents, unless that would push out a warmer page.
@@ -30,7 +30,7 @@ class DramTier final : MemoryBudget::User {
   bool has_room_for(const PackedPage& contents) const {
     return used_bytes_ + cost(contents.bytes.size()) <= capacity_bytes_;
   }
-  void erase(Version version);
+  void erase(const VmState& vm, Version version);
   // Call it when a page's heat has changed, unless the page is then offered.
   void update_heat(const VmState& vm, PageNo page);
   // For each swap-in that a guest waited for. `home` is where the page is stored.
@@ -53,6 +53,8 @@ class DramTier final : MemoryBudget::User {
     return std::to_underlying(version) & (positions_.size() - 1);
   }
   CachedPage* find_page(Version version) const;
+  CachedPage* find_page(const VmState& vm, Version version) const;
+  void erase(Version version);
   static uint64_t cost(uint64_t packed_bytes);
   std::pair<Version, float> coldest_of_a_sample(Time now);
 

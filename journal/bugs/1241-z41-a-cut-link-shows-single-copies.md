@@ -12,8 +12,16 @@ By the tester's reading: `Repair::keep_paired` takes a holder that a third node 
 
 ## Fix
 
-Open. None was tried. Leave such partners out of the count, and report the link.
+The count now leaves out a partner that a third node still reaches, in the same run. `status` reports the link as `PEER_UNHEARD` once it has been cut for 10 s.
+
+The false count had also turned rebalancing off in the whole pool, and kept a node that had lost its disk refilling. Rebalancing now passes over segments whose partner is out of reach, since such a move could not end.
+
+If no node reaches both ends, only a host's word is left. Those copies still count as single.
 
 ## Test
 
-`FalseReport.NoCopyStaysSingleBesideOneCutLink` is expected to fail. In the simulator it failed with all of 30 seeds, and passed without the cut.
+`FalseReport.NoCopyStaysSingleBesideOneCutLink` failed with all of 30 seeds without the fix. It now goes on to kill the far node, whose copies must then count.
+
+## Cost
+
+A pool node's status has a new field. If the far node dies, the count rises a heartbeat later than it otherwise would.

@@ -6,14 +6,18 @@ namespace tierswap::sim {
 namespace {
 
 TEST(FalseReport, NoCopyStaysSingleBesideOneCutLink) {
-  expect_known_bug("Z41", "copies count as single", [] {
-    SwapDisks run({.pool_nvm_bytes = 32 * kMiB});
-    ASSERT_TRUE(run.saves_all(run.add(run.host(0), 2000)));
-    run.part(run.node(0), run.node(1));
-    run.world.run_for(120s);
-    for (const PoolServer* node : run.cluster.pool())
-      EXPECT_EQ(node->status().single_copy_bytes(), 0) << "copies count as single";
-  });
+  SwapDisks run({.pool_nvm_bytes = 32 * kMiB});
+  ASSERT_TRUE(run.saves_all(run.add(run.host(0), 2000)));
+  run.part(run.node(0), run.node(1));
+  run.world.run_for(120s);
+  for (const PoolServer* node : run.cluster.pool())
+    EXPECT_EQ(node->status().single_copy_bytes(), 0) << "copies count as single";
+  EXPECT_EQ(run.node(0).status().distant_size(), 1);
+
+  run.node(1).kill();
+  run.world.run_for(3s);
+  EXPECT_GT(run.node(0).status().single_copy_bytes(), 0);
+  EXPECT_EQ(run.node(0).status().distant_size(), 0);
 }
 
 TEST(FalseReport, AHostWithoutALeaseSaysSoThoughNoClientWaits) {

@@ -111,10 +111,12 @@ void Rebalancer::choose(uint64_t bytes, Rooms rooms, uint64_t stride) {
   }
 }
 
-// If both holders gave a segment away at once, it would need room on two nodes.
+// If both holders gave a segment away at once, it would need room on two nodes. And no move
+// can end while the partner is out of reach.
 bool Rebalancer::is_ours_to_move(SegmentKey key) const {
   const InventoryVersion partner = replicas_.of(key);
-  return partner.run != 0 && (key.name.count % 2 == 0) == (membership_.self() < partner.node);
+  return partner.run != 0 && peers_.version_of(partner.node) &&
+         (key.name.count % 2 == 0) == (membership_.self() < partner.node);
 }
 
 }  // namespace tierswap

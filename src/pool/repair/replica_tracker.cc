@@ -93,7 +93,10 @@ std::vector<InventoryVersion> ReplicaTracker::versions_in_use() const {
 uint64_t ReplicaTracker::single_copy_bytes(std::optional<InventoryVersion> caller) const {
   uint64_t single = 0;
   for (const auto& [version, bytes] : bytes_by_version_) {
-    const std::optional<InventoryVersion> present = peers_.version_of(version.node);
+    std::optional<InventoryVersion> present = peers_.version_of(version.node);
+    if (!present && peers_.is_vouched_for(version.node))
+      present =
+          peers_.hearsay_of(version.node).transform([](const auto& it) { return it.version; });
     const bool has_restarted = caller && caller->node == version.node && caller->run != version.run;
     if (!present || present->run != version.run || has_restarted) single += bytes;
   }

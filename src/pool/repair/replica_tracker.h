@@ -38,8 +38,8 @@ class ReplicaTracker {
   InventoryVersion of(SegmentKey key) const;
   std::vector<InventoryVersion> versions_in_use() const;
 
-  // Counts a segment unless a reachable node is known to hold it too. A caller's own word on its
-  // version may be later than the heartbeats'.
+  // Counts a segment unless it is known to be on a node that this one or a peer reaches. A caller's
+  // own word on its version may be later than the heartbeats'.
   uint64_t single_copy_bytes(std::optional<InventoryVersion> caller = {}) const;
   // Of those, the ones that have no partner, or one that may turn out to be lost.
   uint64_t overdue_bytes() const;

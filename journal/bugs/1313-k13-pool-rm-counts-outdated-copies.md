@@ -16,16 +16,18 @@ The figure comes from each host's inventory, in which a node listed only the nam
 A node lists each copy's generation too. A host still reads from an outdated copy, but does not count it in that figure.
 A list from a node of 0.2.0 has no generations, so the command then says that the host cannot tell.
 
-Two parts of K13 remain, and the command states both. It cannot tell a paused node from a dead one. And for a silent node it has nobody read the other copies, and its figure leaves out damaged copies. Where damage is known, it names those nodes. With 256 bad blocks, the tester's script was told of 0.8 MiB and of those nodes, and lost 1.5 MiB.
+The list also says which copies have holes, and those do not count either. Before that, with 256 bad blocks, the tester's script was told of 0.8 MiB and lost 1.5 MiB.
+
+Two risks remain, and the command states both. It cannot tell a paused node from a dead one. And it knows only of damage that a repair, a scrub or a read has met.
 
 ## Test
 
 `OutdatedInventory.ACopyThatHasMissedARefillDoesNotHideItsPages` fails without the fix. `AHostCannotTellFromAListWithoutGenerations` covers the earlier protocol.
 In eight runs of the tester's script, the command named 7.2 to 12 MiB, and each time less was lost. Two more gave no verdict within 200 s on an overloaded machine, for a reason that was not found.
-`DamagedInventory.DoesNotHidePagesThatOnlyASilentNodeHolds` is an expected failure: 20 s after all other copies were overwritten, the figure is still zero.
+`DamagedInventory.DoesNotHidePagesThatOnlyASilentNodeHolds` failed without the holes. It now also expects the exact figure once the scrub has run, and its twin expects none beside good copies.
 
 ## Cost
 
-Protocol 7, which adds one field. Inventories are up to twice as long, and a host keeps 24 more bytes for each segment.
-The figure has all live pages of such a segment, although the outdated copy still has those from before the refill. So it can now be too high.
+Protocol 7, which adds two fields. Inventories are up to twice as long, and a host keeps 24 more bytes for each segment.
+The figure has all live pages of such a segment, although the outdated copy still has those from before the refill, and a damaged one most of them. So it can now be too high.
 While a pool node runs 0.2.0, `pool rm` of a silent node waits its full 20 s. A host that runs 0.2.0 still gives the old figure.

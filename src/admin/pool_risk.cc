@@ -50,11 +50,11 @@ std::vector<std::string> describe_risk(const std::string& node, const RiskSurvey
 
   std::vector<std::string> risk;
   if (!exposed.empty()) {
-    risk.push_back(
-        fmt::format("No running pool node has a copy of {}, or only one that has missed some "
-                    "writes. Those that "
-                    "only {} holds are lost with it.",
-                    fmt::join(exposed, ", "), node));
+    risk.push_back(fmt::format(
+        "No running pool node has a copy of {}, or only one that is damaged or has missed some "
+        "writes. Those that "
+        "only {} holds are lost with it.",
+        fmt::join(exposed, ", "), node));
   } else if (unsound.empty() && unsure.empty()) {
     risk.emplace_back("No host that answered has a page without a copy on a running pool node.");
   }

@@ -1,14 +1,15 @@
 // The figure of the loss that `pool rm` states, when the copies that remain are damaged.
 #include <gtest/gtest.h>
 
-#include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
 namespace {
 
-void damage_the_remaining_copies(uint64_t seed) {
-  Script script(seed);
+class DamagedInventory : public testing::TestWithParam<int> {};
+
+TEST_P(DamagedInventory, DoesNotHidePagesThatOnlyASilentNodeHolds) {
+  Script script(GetParam());
   script.node(0).lose_power();
   for (const size_t n : {1, 2}) {
     Disk& disk = script.node(n).computer().disk;
@@ -18,13 +19,20 @@ void damage_the_remaining_copies(uint64_t seed) {
   script.world.run_for(20s);
   EXPECT_GT(script.host.shard().status().unreachable_pool_bytes(), 0)
       << "the figure counts damaged copies as good";
+
+  // By then a scrub has read the copies that repair had no reason to.
+  script.world.run_for(80s);
+  uint64_t at_risk = 0;
+  for (const PageNo page : script.pages_where(&PageLocation::in_pool))
+    at_risk += script.host.shard().location_of(script.vm().model.id(), page).length();
+  EXPECT_EQ(script.host.shard().status().unreachable_pool_bytes(), at_risk);
 }
 
-class DamagedInventory : public testing::TestWithParam<int> {};
-
-TEST_P(DamagedInventory, DoesNotHidePagesThatOnlyASilentNodeHolds) {
-  expect_known_bug("K13", "counts damaged copies as good",
-                   [] { damage_the_remaining_copies(GetParam()); });
+TEST_P(DamagedInventory, ShowsNoLossWhileTheOtherCopiesAreGood) {
+  Script script(GetParam());
+  script.node(0).lose_power();
+  script.world.run_for(20s);
+  EXPECT_EQ(script.host.shard().status().unreachable_pool_bytes(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DamagedInventory, testing::Range(1, 6));

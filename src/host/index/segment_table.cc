@@ -9,8 +9,8 @@ namespace {
 
 HeldCopy copy_on(const Segment& segment, PoolNodeId node) {
   if (std::ranges::count(segment.holders, node) == 0) return HeldCopy::none;
-  return std::ranges::count(segment.outdated_holders, node) > 0 ? HeldCopy::outdated
-                                                                : HeldCopy::current;
+  return std::ranges::count(segment.partial_holders, node) > 0 ? HeldCopy::partial
+                                                               : HeldCopy::current;
 }
 
 }  // namespace
@@ -55,7 +55,7 @@ Segment* SegmentTable::find(Serial name) {
 
 void SegmentTable::set_holders(Segment& segment, std::vector<PoolNodeId> holders) {
   std::vector<PoolNodeId> current = holders;
-  for (const PoolNodeId node : segment.outdated_holders) std::erase(current, node);
+  for (const PoolNodeId node : segment.partial_holders) std::erase(current, node);
   *segment.holders_live_bytes -= segment.live_bytes;
   segment.holders_live_bytes = &by_holders_[current];
   *segment.holders_live_bytes += segment.live_bytes;
@@ -66,8 +66,8 @@ void SegmentTable::set_holders(Segment& segment, std::vector<PoolNodeId> holders
 void SegmentTable::set_holder(Segment& segment, PoolNodeId node, HeldCopy copy) {
   const HeldCopy known = copy_on(segment, node);
   if (copy == known) return;
-  std::erase(segment.outdated_holders, node);
-  if (copy == HeldCopy::outdated) segment.outdated_holders.push_back(node);
+  std::erase(segment.partial_holders, node);
+  if (copy == HeldCopy::partial) segment.partial_holders.push_back(node);
   std::vector<PoolNodeId> holders = segment.holders;
   if (known == HeldCopy::none) holders.push_back(node);
   if (copy == HeldCopy::none) std::erase(holders, node);

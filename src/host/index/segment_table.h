@@ -23,9 +23,9 @@ struct Segment {
   uint32_t cached_bytes = 0;  // The part of those that is swap-cache copies.
   // A bitmap of the slots that pages point to, or are departing for.
   Bytes current;
-  uint64_t current_sum = 0;                  // Of the terms of those slots.
-  std::vector<PoolNodeId> holders;           // A hint: repairs move copies unseen.
-  std::vector<PoolNodeId> outdated_holders;  // Of those, the ones that had missed a refill.
+  uint64_t current_sum = 0;                 // Of the terms of those slots.
+  std::vector<PoolNodeId> holders;          // A hint: repairs move copies unseen.
+  std::vector<PoolNodeId> partial_holders;  // Of those, the ones with holes or a missed refill.
   Time demoted_at = Time::min();
   Time seen_at = Time::min();  // When its upload began, or the last read that found a page in it.
   bool was_called_damaged = false;  // By a node that holds it, since this run began.
@@ -40,7 +40,7 @@ struct Segment {
   uint64_t* holders_live_bytes = nullptr;  // In live_bytes_by_holders().
 };
 
-enum class HeldCopy : uint8_t { none, outdated, current };
+enum class HeldCopy : uint8_t { none, partial, current };
 
 class SegmentTable {
  public:
@@ -62,7 +62,7 @@ class SegmentTable {
   uint64_t bytes() const { return bytes_; }
   uint64_t live_bytes() const { return live_bytes_; }
   using BytesByHolders = std::map<std::vector<PoolNodeId>, uint64_t>;
-  // Without the outdated holders, which may lack any of the live records.
+  // Without the partial holders, which may lack any of the live records.
   const BytesByHolders& live_bytes_by_holders() const { return by_holders_; }
   uint64_t cached_bytes() const { return cached_bytes_; }
   void add_cached_bytes(SegmentHandle handle, int bytes);

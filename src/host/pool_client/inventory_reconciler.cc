@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/rare_path.h"
+#include "format/bitmap.h"
 #include "format/serial.h"
 #include "host/pool_client/tuning.h"
 
@@ -71,7 +72,9 @@ Task<> InventoryReconciler::reconcile(Link link) {
 void InventoryReconciler::compare(PoolNodeId node, Serial after, const pb::Segments& list,
                                   Serial horizon) {
   std::map<Serial, Serial> held;  // The generation of each name.
+  std::set<Serial> damaged;
   for (int i = 0; i < list.names_size(); ++i) {
+    if (test_bit(list.damaged(), i)) damaged.insert(decode(list.names(i)));
     held.emplace_hint(held.end(), decode(list.names(i)),
                       lists_generations(list) ? decode(list.generations(i)) : Serial{});
   }
@@ -81,7 +84,8 @@ void InventoryReconciler::compare(PoolNodeId node, Serial after, const pb::Segme
     Segment& segment = segments_.at(at->second);
     HeldCopy copy = HeldCopy::none;
     if (const auto found = held.find(at->first); found != held.end())
-      copy = found->second < segment.generation ? HeldCopy::outdated : HeldCopy::current;
+      copy = found->second < segment.generation ? HeldCopy::partial : HeldCopy::current;
+    if (damaged.contains(at->first)) copy = HeldCopy::partial;
     segments_.set_holder(segment, node, copy);
   }
 

@@ -256,6 +256,7 @@ Task<pb::Reply> PoolLinks::call(Link link, Peer PoolLink::* connection, pb::Requ
     Segment* segment = index_.segments().find(decode(damaged.name()));
     if (!segment) continue;
     segment->was_called_damaged = true;
+    index_.segments().set_holder(*segment, link->id(), HeldCopy::partial);
     for (uint32_t block = 0; block < divide_up(segment->bytes, kBlockSize); ++block) {
       if (test_bit(damaged.holes(), block)) set_bit(segment->holes, block);
     }

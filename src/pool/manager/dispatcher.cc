@@ -139,7 +139,11 @@ Task<pb::Reply> OwnerDispatcher::dispatch(pb::Request request, Precheck checked)
     }
     case pb::Request::kListSegments: {
       pb::Reply reply;
-      *reply.mutable_segments() = store_.list(owner, decode(request.list_segments().after()));
+      pb::Segments& list = *reply.mutable_segments();
+      list = store_.list(owner, decode(request.list_segments().after()));
+      for (int i = 0; i < list.names_size(); ++i) {
+        if (scrub_.damage({owner, decode(list.names(i))}) != 0) set_bit(*list.mutable_damaged(), i);
+      }
       co_return reply;
     }
     case pb::Request::kSuspectSegments:

@@ -1,7 +1,6 @@
 // A swap disk cancels a read that takes 2 s, and starts it again later.
 #include <gtest/gtest.h>
 
-#include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -53,19 +52,16 @@ TEST_F(DamagedLocalPage, FailsInTimeIfEachAttemptIsSlow) {
 }
 
 TEST(CancelledPoolReads, DoNotHoldUpALaterOne) {
-  expect_known_bug("N1515", "waits behind cancelled reads", [] {
-    Script script;
-    script.world.run_for(15s);
-    const std::vector<PageNo> pages = script.pages_where(&PageLocation::in_pool);
-    for (PoolServer* server : script.cluster.pool())
-      server->computer().disk.reading.bytes_per_second = 2 * kPageSize;
-    read_and_cancel(script, std::span(pages).subspan(1), 2s);
-    script.world.run_for(10s);
-    const Time began = script.host.computer().process.now();
-    ASSERT_TRUE(script.world.run(script.vm().space()->swap_in(pages[0], Need::read)));
-    EXPECT_LT(script.host.computer().process.now() - began, 10s)
-        << "it waits behind cancelled reads";
-  });
+  Script script;
+  script.world.run_for(15s);
+  const std::vector<PageNo> pages = script.pages_where(&PageLocation::in_pool);
+  for (PoolServer* server : script.cluster.pool())
+    server->computer().disk.reading.bytes_per_second = 2 * kPageSize;
+  read_and_cancel(script, std::span(pages).subspan(1), 2s);
+  script.world.run_for(10s);
+  const Time began = script.host.computer().process.now();
+  ASSERT_TRUE(script.world.run(script.vm().space()->swap_in(pages[0], Need::read)));
+  EXPECT_LT(script.host.computer().process.now() - began, 10s) << "it waits behind cancelled reads";
 }
 
 }  // namespace

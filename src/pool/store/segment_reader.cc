@@ -18,6 +18,12 @@ Task<std::optional<pb::Reply>> SegmentReader::try_read(const pb::Request& reques
   const SegmentKey key{OwnerId{request.owner()}, decode(read.name())};
   Result<Bytes> data = co_await read_in_time(
       {key, place->segment.generation, place->runs, read.uncached() ? bypassed : may_answer});
+  pb::Reply reply;
+  if (failed_with(data, Code::unreachable)) {
+    reply.set_error_code(std::to_underlying(data.error().code));
+    reply.set_error_message(data.error().message);
+    co_return reply;
+  }
   if (!data) co_return std::nullopt;
   // Its extents may hold another owner's bytes by now.
   if (const std::optional<Place> now = locate(request); !now || now->runs != place->runs) {
@@ -25,7 +31,6 @@ Task<std::optional<pb::Reply>> SegmentReader::try_read(const pb::Request& reques
     co_return std::nullopt;
   }
   place->segment.apply_mask(read.offset(), *data);
-  pb::Reply reply;
   *reply.mutable_generation() = encode(place->segment.generation);
   reply.set_data(std::move(*data));
   co_return reply;

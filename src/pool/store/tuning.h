@@ -33,6 +33,11 @@ constexpr Duration kDiskHangsAfter = 10s;
 // If one read takes this long, a connection's thread leaves its reads to the loop, which watches
 // for that.
 constexpr Duration kReadOffLoopTimeout = 2s;
+// These cannot be taken back, so a later read may wait for all of them. Devices gain little by
+// more.
+constexpr size_t kDeviceReadsOfAConnectionThread = 16;
+// A host that still wants a read asks for it again after 5 s, and so keeps its place.
+constexpr Duration kQueuedReadLifetime = 7s;
 // A probe of the disk reads a byte from up to so many places, and fails if none can be read. After
 // this many failures in a row, the disk has failed for longer than a host's read is tried.
 constexpr Duration kDiskProbeInterval = 1s;

@@ -79,15 +79,13 @@ TEST(RefusalBesideRoom, NoneForTheQuotaOfPagesThatThePoolHasLost) {
 
 // The three other nodes could hold every page.
 TEST(SlowPoolDisk, HoldsUpNoWriteInAPoolWithGarbage) {
-  expect_known_bug("Z7", "a write waits for the slow disk", [] {
-    SwapDisks run({.pool_nodes = 4, .pool_nvm_bytes = 16 * kMiB});
-    Tenant& disk = run.add(run.host(0), 4096);
-    ASSERT_TRUE(run.saves_all(disk) && run.saves(disk, run.any_pages(disk, 8000)));
-    run.node(3).computer().disk.write_latency = 2s;
-    Writes writes(run.cluster, disk, run.any_pages(disk, 200), {});
-    ASSERT_TRUE(writes.are_saved());
-    EXPECT_LT(writes.longest_wait(), 2s) << "a write waits for the slow disk";
-  });
+  SwapDisks run({.pool_nodes = 4, .pool_nvm_bytes = 16 * kMiB});
+  Tenant& disk = run.add(run.host(0), 4096);
+  ASSERT_TRUE(run.saves_all(disk) && run.saves(disk, run.any_pages(disk, 8000)));
+  run.node(3).computer().disk.write_latency = 2s;
+  Writes writes(run.cluster, disk, run.any_pages(disk, 200), {});
+  ASSERT_TRUE(writes.are_saved());
+  EXPECT_LT(writes.longest_wait(), 2s) << "a write waits for the slow disk";
 }
 
 }  // namespace

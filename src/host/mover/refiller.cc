@@ -104,7 +104,8 @@ bool Refiller::is_active() const { return last_filled_ > loop_.now() - tuning::k
 bool Refiller::is_worth_filling(const Segment& segment) const {
   return segment.live_bytes > 0 && !segment.is_being_refilled && !segment.is_being_emptied &&
          loop_.now() >= segment.refill_after && gap_bytes(segment) >= kMaxRecordBytes &&
-         !has_hole_in_summary(segment) && pool_.room.writable_among(segment.holders) >= 2;
+         !has_hole_in_summary(segment) && pool_.room.writable_among(segment.holders) >= 2 &&
+         !pool_.room.has_quicker_room(segment.holders, segment.bytes);
 }
 
 // It goes round the segments a bounded number at a time, so its work does not grow with them.

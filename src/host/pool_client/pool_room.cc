@@ -116,6 +116,18 @@ std::set<Serial> PoolRoom::packed_segments() const {
   return segments;
 }
 
+bool PoolRoom::has_quicker_room(const std::vector<PoolNodeId>& nodes, uint64_t bytes) const {
+  const auto is_slow = [this](PoolNodeId id) {
+    const Link link = links_.find(id);
+    return link && link->credit.is_slow();
+  };
+  const auto is_better = [bytes](const Link& link) {
+    return !link->credit.is_slow() && link->credit.room_bytes() >= bytes;
+  };
+  return std::ranges::any_of(nodes, is_slow) && !reserves_are_owed() &&
+         std::ranges::count_if(links_.writable(), is_better) >= 2;
+}
+
 size_t PoolRoom::writable_among(const std::vector<PoolNodeId>& nodes) const {
   return std::ranges::count_if(nodes, [this](PoolNodeId id) {
     const Link link = links_.find(id);

@@ -40,6 +40,8 @@ class PoolRoom {
   std::map<Serial, Serial> outdated_segments() const;
   // Those with a copy that the pool cannot mend, and whether such a copy has no partner.
   std::map<Serial, bool> damaged_segments() const;
+  // Whether one of these has a slow disk, while two quick nodes have room for so many bytes.
+  bool has_quicker_room(const std::vector<PoolNodeId>& nodes, uint64_t bytes) const;
   std::set<Serial> packed_segments() const;  // Some of those that a node has packed.
 
   size_t writable_among(const std::vector<PoolNodeId>& nodes) const;

@@ -15,6 +15,21 @@ std::unexpected<Error> holder_is_away() {
   return fail(Code::unreachable, "a holder of the segment does not respond");
 }
 
+// It may outlast its caller's interest.
+struct OpenCall {
+  explicit OpenCall(Loop& loop) : ended(loop) {}
+
+  Signal ended;
+  bool has_ended = false;
+  Result<> result;
+};
+
+Task<> finish(Task<pb::Reply> reply, std::shared_ptr<OpenCall> call) {
+  call->result = outcome(co_await reply);
+  call->has_ended = true;
+  call->ended.notify();
+}
+
 }  // namespace
 
 // Shared with the attempts, because one that loses may end after upload() has returned.
@@ -109,6 +124,7 @@ std::vector<Link> Uploader::choose_nodes(const Upload& upload, uint64_t bytes, C
   }
   const auto is_unfit = [&, is_tight = room_.is_tight()](const Link& link) {
     return is_tight || lateness_of(*link) > 0s ||
+           (link->credit.is_slow() && !nodes[1]->credit.is_slow()) ||
            link->credit.room_bytes() < std::max(nodes[1]->credit.room_bytes() / 2, 2 * bytes);
   };
   nodes.erase(std::remove_if(nodes.begin() + 2, nodes.end(), is_unfit), nodes.end());
@@ -160,9 +176,9 @@ bool Uploader::needs_last_resort(uint64_t bytes) const {
 }
 
 // Nodes that are late come last, before them those without room, and before those the ones that
-// have just been too busy. A segment needs two nodes, so room beyond what all the others have could
-// never be used. A node that comes near that is part of every pair. Next come nodes with credit,
-// then idle ones, and then a draw weighted by their unused credit.
+// have a slow disk or have just been too busy. A segment needs two nodes, so room beyond what all
+// the others have could never be used. A node that comes near that is part of every pair. Next come
+// nodes with credit, then idle ones, and then a draw weighted by their unused credit.
 //
 // After a refusal, nodes without room come last of all. A late node may be healthy, and only be
 // waiting for a partner that hangs.
@@ -172,7 +188,8 @@ std::vector<Link> Uploader::best_first(uint64_t bytes, Claim claim, bool was_ref
     return claim == Claim::last_resort ? credit.last_resort_room_bytes() : credit.room_bytes();
   };
   const uint64_t space = round_up(bytes, room_.block_bytes());
-  std::multimap<std::tuple<bool, Duration, bool, Time, bool, bool, uint32_t, double>, Link> ranked;
+  std::multimap<std::tuple<bool, Duration, bool, bool, Time, bool, bool, uint32_t, double>, Link>
+      ranked;
   uint64_t all_room = 0;
   for (const Link& link : links_.writable()) all_room += room_on(link);
   for (const Link& link : links_.writable()) {
@@ -183,10 +200,10 @@ std::vector<Link> Uploader::best_first(uint64_t bytes, Claim claim, bool was_ref
     const bool roomiest = 5 * room_on(link) > 2 * all_room;
     const Duration late = lateness_of(*link);
     const bool is_full = room_on(link) < space;
-    ranked.emplace(
-        std::tuple(was_refused && is_full, late, is_full, permits_.last_failure_on(link->id()),
-                   !roomiest, unused < bytes, link->uploads, draw),
-        link);
+    ranked.emplace(std::tuple(was_refused && is_full, late, is_full, link->credit.is_slow(),
+                              permits_.last_failure_on(link->id()), !roomiest, unused < bytes,
+                              link->uploads, draw),
+                   link);
   }
   std::vector<Link> nodes;
   for (const auto& [rank, link] : ranked) nodes.push_back(link);
@@ -241,9 +258,11 @@ Task<Result<Serial>> Uploader::refill(const Segment& segment, pb::RefillSegment 
   }
   if (nodes.size() < 2) co_return holder_is_away();
   const size_t first = loop_.random() % 2;
+  const auto is_too_slow = [&] { return room_.has_quicker_room(segment.holders, segment.bytes); };
   do {
     co_await permits_.await_turn();
-    if (!nodes[0]->takes_writes() || !nodes[1]->takes_writes()) co_return holder_is_away();
+    if (!nodes[0]->takes_writes() || !nodes[1]->takes_writes() || is_too_slow())
+      co_return holder_is_away();
   } while (!co_await permits_.request(nodes[first], {nodes[1 - first]}, refill.data().size()));
   const Serial generation{links_.epoch(), (next_count_ += 2) - 1};
   *refill.mutable_name() = encode(segment.name);
@@ -257,10 +276,16 @@ Task<Result<Serial>> Uploader::refill(const Segment& segment, pb::RefillSegment 
 
   const Time start = loop_.now();
   const Duration timeout = refill_timeout_.get();
-  const Result<> stored = outcome(
-      co_await links_.call_pair(nodes[first], nodes[1 - first], std::move(request), timeout));
+  // The call itself waits for as long as a slow disk makes progress.
+  const auto call = std::make_shared<OpenCall>(loop_);
+  scope_.spawn(
+      finish(links_.call_pair(nodes[first], nodes[1 - first], std::move(request), timeout), call));
+  while (!call->has_ended) {
+    if (is_too_slow()) co_return holder_is_away();
+    co_await call->ended.wait_for(tuning::kUploadCheckInterval);
+  }
   refill_timeout_.note_answer(std::min(loop_.now() - start, timeout));
-  if (!stored) co_return fail(stored);
+  if (!call->result) co_return fail(call->result);
   co_return generation;
 }
 

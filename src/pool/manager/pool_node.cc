@@ -348,6 +348,8 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request, Preche
   } else {
     reply = co_await parts_->manager->owner_dispatcher.answer(std::move(caller), std::move(request),
                                                               std::move(checked));
+    if (reply.has_credit())
+      reply.mutable_credit()->set_is_slow(parts_->manager->disk_watch.was_slow_to_commit());
   }
   co_return reply;
 }

@@ -23,6 +23,10 @@ bool DiskWatch::is_slow_to_commit() const {
          std::max(loop_.now() - since, journal_.last_commit_time()) >= tuning::kSlowCommitTime;
 }
 
+bool DiskWatch::was_slow_to_commit() const {
+  return is_slow_to_commit() || journal_.last_commit_time() >= tuning::kSlowCommitTime;
+}
+
 Task<> DiskWatch::probe_loop() {
   for (int failures = 0;;) {
     co_await loop_.sleep(tuning::kDiskProbeInterval);

@@ -22,7 +22,8 @@ class DiskWatch {
   std::string fault() const;
   bool syncs_hang() const;
   bool reads_hang() const;
-  bool is_slow_to_commit() const;  // A commit is under way, and it or the last one has taken long.
+  bool is_slow_to_commit() const;   // A commit is under way, and it or the last one has taken long.
+  bool was_slow_to_commit() const;  // The same, also between two commits.
 
  private:
   Task<> probe_loop();

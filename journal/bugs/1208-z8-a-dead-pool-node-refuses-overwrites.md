@@ -12,8 +12,12 @@ By the tester's reading: a host borrows only while its segments, garbage include
 
 ## Fix
 
-Open. None was tried. Leave such garbage out of the sum.
+That sum now leaves out the garbage of segments that have fewer than two writable holders. The nodes' own check is unchanged, and already allows for one member that cannot tell.
 
 ## Test
 
-`RefusalBesideRoom.NoneWhileADeadPoolNodeAwaitsRepair` is expected to fail. Its script failed with 20 of 24 seeds, so the test plays up to 40. It passed without the kill.
+`AwaitingRepair.RefusesNoOverwrite`, with 40 seeds. Without the fix, its script failed with 20 of 24 seeds.
+
+## Cost
+
+Until repair has ended, a host can hold that much more of other hosts' unused reservations. While it has no room of its own and is over its reservation, each upload looks through its segments.

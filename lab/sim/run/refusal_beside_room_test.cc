@@ -21,20 +21,24 @@ TEST(RefusalBesideRoom, NoneForAHostThatIsCutFromOnePoolNode) {
   });
 }
 
+class AwaitingRepair : public testing::TestWithParam<int> {};
+
 // The other two nodes have room for two copies of everything.
-TEST(RefusalBesideRoom, NoneWhileADeadPoolNodeAwaitsRepair) {
-  expect_known_bug("Z8", kRefused, [] {
-    with_many_seeds([](uint64_t seed) {
-      SwapDisks run({.hosts = 3, .host_nvm_bytes = 4 * kMiB, .pool_nvm_bytes = 64 * kMiB}, seed);
-      Tenant& large = run.add(run.host(0), 10'000);
-      Tenant& disk = run.add(run.host(2), 2000);
-      run.reserve_the_rest(run.host(1));
-      ASSERT_TRUE(run.saves_all(large) && run.saves_all(disk));
-      run.node(2).kill();
-      EXPECT_TRUE(run.saves(disk, run.any_pages(disk, 4000), {.at_once = 64})) << kRefused;
-    });
-  });
+TEST_P(AwaitingRepair, RefusesNoOverwrite) {
+  SwapDisks run({.hosts = 3, .host_nvm_bytes = 4 * kMiB, .pool_nvm_bytes = 64 * kMiB}, GetParam());
+  Tenant& large = run.add(run.host(0), 10'000);
+  Tenant& disk = run.add(run.host(2), 2000);
+  run.reserve_the_rest(run.host(1));
+  ASSERT_TRUE(run.saves_all(large) && run.saves_all(disk));
+  run.node(2).kill();
+  EXPECT_TRUE(run.saves(disk, run.any_pages(disk, 4000), {.at_once = 64})) << kRefused;
 }
+
+// Suites run side by side.
+INSTANTIATE_TEST_SUITE_P(DeadPoolNode1, AwaitingRepair, testing::Range(1, 11));
+INSTANTIATE_TEST_SUITE_P(DeadPoolNode2, AwaitingRepair, testing::Range(11, 21));
+INSTANTIATE_TEST_SUITE_P(DeadPoolNode3, AwaitingRepair, testing::Range(21, 31));
+INSTANTIATE_TEST_SUITE_P(DeadPoolNode4, AwaitingRepair, testing::Range(31, 41));
 
 TEST(RefusalBesideRoom, NoneForLocalPagesWhoseDemotionWasCutShort) {
   expect_known_bug("Z11", kRefused, [] {

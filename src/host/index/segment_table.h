@@ -55,6 +55,7 @@ class SegmentTable {
   void clear();
 
   Segment& at(SegmentHandle handle) { return segments_.at(handle); }
+  const Segment& at(SegmentHandle handle) const { return segments_.at(handle); }
   bool contains(SegmentHandle handle) const { return segments_.contains(handle); }
   Segment* find(Serial name);
   const std::map<Serial, SegmentHandle>& by_name() const { return by_name_; }

@@ -164,15 +164,24 @@ Task<> Uploader::attempt(std::shared_ptr<Upload> upload, Segment segment, pb::Pu
 
 // A shard that is within its reservation finds no room if the pool has lost a node, or if another
 // shard has had to use its reservation. It may then use the others' reservations in turn. Garbage
-// counts, so that it is compacted first.
+// counts, so that it is compacted first, unless a holder is away and that has to wait for repair.
 bool Uploader::needs_last_resort(uint64_t bytes) const {
   const uint64_t block = room_.block_bytes();
-  const uint64_t stored = segments_.bytes() + segments_.count() * block / 2;
+  uint64_t stored = segments_.bytes() + segments_.count() * block / 2;
   const auto has_room = [&](const Link& link) {
     return link->credit.room_bytes() >= round_up(bytes, block);
   };
-  return stored + bytes <= credit_.guaranteed_bytes() &&
-         std::ranges::count_if(links_.writable(), has_room) < 2;
+  const uint64_t guaranteed = credit_.guaranteed_bytes();
+  if (segments_.live_bytes() > guaranteed ||
+      std::ranges::count_if(links_.writable(), has_room) >= 2)
+    return false;
+  for (const auto& [name, handle] : segments_.by_name()) {
+    if (stored + bytes <= guaranteed) break;
+    const Segment& segment = segments_.at(handle);
+    if (room_.writable_among(segment.holders) < 2)
+      stored -= segment.bytes - summary_bytes(segment.slots) - segment.live_bytes;
+  }
+  return stored + bytes <= guaranteed;
 }
 
 // Nodes that are late come last, before them those without room, and before those the ones that

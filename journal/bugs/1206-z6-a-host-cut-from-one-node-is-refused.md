@@ -12,8 +12,16 @@ By the tester's reading: a third of the reservation stays on the cut node, so th
 
 ## Fix
 
-Open. None was tried. Have the cut node drop what its peers' catalogs prove dead, or count that node as unknown.
+A node that is asked for a borrower's use, and has had no request for a grant from that host for 2 s, queries its peers about that host's segments. It drops those that two of their catalogs prove dead, as any replica query does.
 
 ## Test
 
-`RefusalBesideRoom.NoneForAHostThatIsCutFromOnePoolNode` is expected to fail. In the simulator it failed with all of 24 seeds, and passed without the cut.
+`RefusalBesideRoom.NoneForAHostThatIsCutFromOnePoolNode` failed with all of 24 seeds without the fix.
+
+## Cost
+
+While a host borrows, a node that it does not reach asks about all of its segments at each pass of repair.
+
+## What failed
+
+On paper: counting the cut node as unknown. A stolen key could then lift its own limit by avoiding two nodes.

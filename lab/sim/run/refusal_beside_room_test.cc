@@ -10,15 +10,13 @@ namespace {
 constexpr auto kRefused = "a write is refused beside room";
 
 TEST(RefusalBesideRoom, NoneForAHostThatIsCutFromOnePoolNode) {
-  expect_known_bug("Z6", kRefused, [] {
-    SwapDisks run({.hosts = 2, .host_nvm_bytes = 4 * kMiB, .pool_nvm_bytes = 80 * kMiB});
-    Tenant& disk = run.add(run.host(0), 5000);
-    run.reserve_the_rest(run.host(1));
-    ASSERT_TRUE(run.saves_all(disk));
-    run.part(run.host(0), run.node(2));
-    run.world.run_for(2s);
-    for (int pass = 0; pass < 3; ++pass) EXPECT_TRUE(run.saves_all(disk)) << kRefused;
-  });
+  SwapDisks run({.hosts = 2, .host_nvm_bytes = 4 * kMiB, .pool_nvm_bytes = 80 * kMiB});
+  Tenant& disk = run.add(run.host(0), 5000);
+  run.reserve_the_rest(run.host(1));
+  ASSERT_TRUE(run.saves_all(disk));
+  run.part(run.host(0), run.node(2));
+  run.world.run_for(2s);
+  for (int pass = 0; pass < 3; ++pass) EXPECT_TRUE(run.saves_all(disk)) << kRefused;
 }
 
 class AwaitingRepair : public testing::TestWithParam<int> {};

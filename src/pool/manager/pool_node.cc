@@ -306,6 +306,7 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request, Preche
   }
   std::optional<Deferred<Callback>> in_window;
   if (parts_->has_started && caller == host_name(OwnerId{request.owner()})) {
+    if (request.has_grant()) parts_->manager->repair.note_reached_by(OwnerId{request.owner()});
     UploadPermits& permits = parts_->manager->permits;
     if (request.has_upload_permit()) co_return co_await permits.answer(std::move(request));
     in_window.emplace(co_await permits.use(request));
@@ -343,6 +344,8 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request, Preche
                                          parts_->manager->disk_watch, parts_->manager->query,
                                          request.verify_copies());
   } else if (const auto peer = node_named(caller)) {
+    if (request.has_usage_of_host())
+      parts_->manager->repair.note_borrower(OwnerId{request.usage_of_host()});
     reply = co_await parts_->manager->peer_dispatcher.answer(*peer, std::move(request),
                                                              std::move(checked));
   } else {

@@ -57,7 +57,7 @@ Task<> Repair::repair_loop() {
     const auto out_of_date = [this](InventoryVersion partner) { return is_out_of_date(partner); };
     if (reviewed_at <= peers_.last_return()) have_own_copies_reviewed();
     if (review) reviewed_at = loop_.now();
-    if (review || !rebalancer_.empty() ||
+    if (review || !rebalancer_.empty() || !unreached_borrowers_.empty() ||
         std::ranges::any_of(replicas_.versions_in_use(), out_of_date)) {
       for (bool again = true; again;) {
         const size_t asked = peers_.reachable().size();
@@ -117,6 +117,13 @@ void Repair::have_own_copies_reviewed() {
     peers_.raise_own_version();
 }
 
+void Repair::note_borrower(OwnerId owner) {
+  const auto reached = reached_at_.find(owner);
+  if (store_.used_by(owner) > 0 && (reached == reached_at_.end() ||
+                                    loop_.now() > reached->second + tuning::kBorrowerIsCutOffAfter))
+    unreached_borrowers_.insert(owner);
+}
+
 std::optional<OwnerId> Repair::owner_of_disputed_segment() const {
   return disputed_ && store_.find(*disputed_) ? std::optional(disputed_->owner) : std::nullopt;
 }
@@ -124,10 +131,12 @@ std::optional<OwnerId> Repair::owner_of_disputed_segment() const {
 Task<> Repair::pass(bool with_repaired_copies, Task<> (Repair::*handle)(std::vector<SegmentKey>)) {
   std::vector<SegmentKey> keys;
   size_t seen = 0;
+  const std::set<OwnerId> borrowers = std::exchange(unreached_borrowers_, {});
   for (auto key = store_.first_after({}); key; key = store_.first_after(key)) {
     const StoredSegment* segment = store_.find(*key);
     if (segment &&
-        (rebalancer_.contains(*key) || (with_repaired_copies && !segment->original) ||
+        (rebalancer_.contains(*key) || borrowers.contains(key->owner) ||
+         (with_repaired_copies && !segment->original) ||
          (is_out_of_date(replicas_.of(*key)) && !replicas_.owner_vouches_for_partner(*key)))) {
       keys.push_back(*key);
     }

@@ -37,6 +37,12 @@ class Repair {
   // Keeps the count of single copies true for as long as the disk hangs, if it does now.
   void recount_while_disk_hangs();
 
+  // An owner that does not reach this node cannot drop its dead segments here, and they count
+  // against it when it borrows room elsewhere. So this node then asks its peers which of them are
+  // dead.
+  void note_reached_by(OwnerId owner) { reached_at_[owner] = loop_.now(); }
+  void note_borrower(OwnerId owner);
+
   uint64_t repaired_bytes() const { return copier_.copied_bytes(); }
   // Of one that cannot be handed over, since the other nodes have other bytes under its name.
   std::optional<OwnerId> owner_of_disputed_segment() const;
@@ -72,7 +78,9 @@ class Repair {
   Copier& copier_;
   uint64_t reviewed_bytes_ = 0;
   std::optional<SegmentKey> disputed_;
-  std::set<SegmentKey> superseded_;  // A recount has found a later generation elsewhere.
+  std::map<OwnerId, Time> reached_at_;
+  std::set<OwnerId> unreached_borrowers_;  // For the next pass.
+  std::set<SegmentKey> superseded_;        // A recount has found a later generation elsewhere.
   Scope recounting_;
   Scope scope_;
 };

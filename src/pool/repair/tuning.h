@@ -31,6 +31,8 @@ constexpr Duration kPeerReconnectTime = 2s;
 constexpr Duration kReplicaAnswerLifetime = 250ms;
 // For how long a host's word counts, that it reaches a partner. It repeats that every second or so.
 constexpr Duration kOwnersWordLifetime = 4s;
+// A host that is short of room asks each node for its grant every second.
+constexpr Duration kBorrowerIsCutOffAfter = 2s;
 
 // ---- Copying ----
 

@@ -73,7 +73,11 @@ Task<Result<>> PoolReader::read(Wanted wanted, Time deadline) {
   while (!search.found) {
     if (!segments_.find(name) || !search.wanted.is_live()) co_return fail(Code::not_found);
     // A read that is given up still takes its time on a slow link, and would be asked for again.
-    if (loop_.now() >= deadline && std::ranges::none_of(search.awaited, &Peer::is_making_progress))
+    // So would a page whose drives are slow to fail, and its attempts would never add up.
+    const bool is_failing = search.wanted.if_damaged == Code::corrupt &&
+                            !search.wanted.is_uncached && !search.had_bad_copy.empty();
+    if (loop_.now() >= deadline && !is_failing &&
+        std::ranges::none_of(search.awaited, &Peer::is_making_progress))
       co_return fail(Code::unreachable, "the pool does not answer");
     for (const Link& link : links_.all()) ask(search, link);
     co_await search.changed.wait_for(tuning::kPoolReadRetry.delay);

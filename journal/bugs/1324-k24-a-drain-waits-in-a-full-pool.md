@@ -8,11 +8,12 @@ Two hosts that overbook fill three nodes of 1.5 MiB. A fourth joins, and one dra
 
 ## Cause
 
-Only seen in part. Each node that stayed could grant 1,351,680 bytes, and the draining one 1,378,560, so the same segments no longer fitted. Why that figure falls was not traced.
+The staying nodes fill up before the drain ends. A drain may already use half of each reserve, but on nodes this small that is 44 KiB, and the segments have 53 to 69 KiB.
+In the six seeds of twelve that stuck, every staying node was within 12 KiB of all that it may grant, or beyond it. A node also grants about 30 KiB less when it is full than when it is empty.
 
 ## Fix
 
-Open. None was tried. Let the end of a drain use a part of the reserve, as a repair does.
+Open. None was built. Giving a drain the rest of the reserve was rejected on paper: a full pool could then compact nothing, and would never get room again.
 
 ## Test
 

@@ -5,6 +5,39 @@
 #include "base/rare_path.h"
 
 namespace tierswap::sim {
+namespace {
+
+std::multimap<SegmentKey, Omissions> packed_copies(std::list<PoolServer>& pool) {
+  std::multimap<SegmentKey, Omissions> copies;
+  for (PoolServer& server : pool) {
+    const Disk& disk = server.computer().disk;
+    const auto state = state_on(disk.as_it_reads(), disk.size(), server.options());
+    if (!state || server.retired()) continue;
+    for (const SegmentKey key : state->packed_segments())
+      copies.emplace(key, state->segments().at(key).omitted);
+  }
+  return copies;
+}
+
+bool is_omitted(const FoundRecord& record, const std::multimap<SegmentKey, Omissions>& packed) {
+  const auto [first, end] = packed.equal_range(record.segment);
+  return std::any_of(first, end, [&](const auto& copy) {
+    return copy.second.stored_of({record.offset, sizeof(RecordHeader)}).empty();
+  });
+}
+
+// A location does not name its segment, and another may have the same page at the same offset.
+bool is_in_use(const FoundRecord& record, Host& host, const std::map<FoundRecord, uint32_t>& all) {
+  const PageLocation place = host.shard().location_of(record.vm, record.page);
+  const auto is_namesake = [&](const auto& it) {
+    return it.first != record && it.first.vm == record.vm && it.first.page == record.page &&
+           it.first.offset == record.offset;
+  };
+  return place.in_pool() && place.offset() == record.offset &&
+         std::ranges::none_of(all, is_namesake);
+}
+
+}  // namespace
 
 void HarmLedger::note_bad_sector(Host& host) {
   const Disk& disk = host.computer().disk;
@@ -54,6 +87,7 @@ void HarmLedger::note_harm(PoolServer& server, Harm harm) {
 std::string HarmLedger::confirm_repair() {
   if (harmed_.empty()) return {};
   const Copies copies = count_copies();
+  const auto packed = packed_copies(pool_);
   decltype(harmed_) unrepaired;
   for (const auto& [record, intact] : copies.intact) {
     if (intact >= 2) continue;
@@ -61,6 +95,13 @@ std::string HarmLedger::confirm_repair() {
       for (const auto& [server, harm] : harms->second) {
         if (harm == Harm::bad_sector) unrepaired[record][server] = harm;
       }
+    }
+    // A copy that is not packed still has the dead records that its partner has left out.
+    if (is_omitted(record, packed)) {
+      Host& host = *std::ranges::find(hosts_, record.segment.owner,
+                                      [](Host& it) { return it.options().owner; });
+      if (!host.serving()) unrepaired.try_emplace(record);  // It is judged at the next call.
+      if (!host.serving() || !is_in_use(record, host, copies.intact)) continue;
     }
     // A third copy that has missed a refill still has the dead records that the refill replaced.
     const std::vector<Serial>& generations = copies.of_segment.at(record.segment);

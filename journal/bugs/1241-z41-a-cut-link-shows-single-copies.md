@@ -12,7 +12,7 @@ By the tester's reading: `Repair::keep_paired` takes a holder that a third node 
 
 ## Fix
 
-The count now leaves out a partner that a third node still reaches, in the same run. `status` reports the link as `PEER_UNHEARD` once it has been cut for 10 s.
+The count now leaves out a partner that a third node still reaches, in the same run. `status` does not report the cut link itself, unless one of its ends restarts.
 
 The false count had also turned rebalancing off in the whole pool, and kept a node that had lost its disk refilling. Rebalancing now passes over segments whose partner is out of reach, since such a move could not end.
 
@@ -24,4 +24,4 @@ If no node reaches both ends, only a host's word is left. Those copies still cou
 
 ## Cost
 
-A pool node's status has a new field. If the far node dies, the count rises a heartbeat later than it otherwise would.
+If the far node dies, the count rises a heartbeat later than it otherwise would.

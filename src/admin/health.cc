@@ -302,12 +302,8 @@ class ProblemFinder {
       const pb::PoolNodeStatus* peer = status_of(view, id);
       if (peer != nullptr && peer->caught_up() && !peer->has_just_started()) running.push_back(id);
     }
-    const std::vector distant(node.distant().begin(), node.distant().end());
-    if (!running.empty()) {
+    if (!running.empty())
       report(kPeerUnheard, fmt::format("has not heard from {} since its start", names_of(running)));
-    } else if (!distant.empty()) {
-      report(kPeerUnheard, fmt::format("cannot reach {}, although others do", names_of(distant)));
-    }
   }
 
   void examine(const ClusterView& view, const pb::PoolNodeStatus& node) {

@@ -12,12 +12,10 @@ TEST(FalseReport, NoCopyStaysSingleBesideOneCutLink) {
   run.world.run_for(120s);
   for (const PoolServer* node : run.cluster.pool())
     EXPECT_EQ(node->status().single_copy_bytes(), 0) << "copies count as single";
-  EXPECT_EQ(run.node(0).status().distant_size(), 1);
 
   run.node(1).kill();
   run.world.run_for(3s);
   EXPECT_GT(run.node(0).status().single_copy_bytes(), 0);
-  EXPECT_EQ(run.node(0).status().distant_size(), 0);
 }
 
 TEST(FalseReport, AHostWithoutALeaseSaysSoThoughNoClientWaits) {

@@ -391,9 +391,6 @@ pb::PoolNodeStatus PoolNode::status() const {
   for (const PoolNodeId id : manager.peers.all()) {
     if (!manager.peers.has_ever_answered(id)) status.add_awaited(std::to_underlying(id));
   }
-  for (const auto& [id, hearsay] : manager.peers.distant()) {
-    if (manager.peers.is_vouched_for(id)) status.add_distant(std::to_underlying(id));
-  }
   status.set_has_just_started(parts_->started_at > manager.loop.now() - tuning::kPeerLinkGrace);
   status.set_run(manager.peers.own_version().run());
   for (const InventoryVersion partner : manager.replicas.versions_in_use()) {

@@ -142,6 +142,8 @@ Result<> SegmentForwarder::add(OwnerId owner, const pb::PutSegment& put, Prechec
                                bool is_copy, InventoryVersion partner,
                                const Completion& completion) {
   if (!checked.contents) return checked.contents;
+  // A copy may have waited for a scrub since the dispatcher's check.
+  if (state_.is_retired(owner)) return fail(Code::invalid, host_name(owner) + " has been retired");
   const SegmentKey key{owner, decode(put.name())};
   const uint64_t space = store_.space_for(put.data().size() - Omissions::of(put).bytes());
   const Purpose purpose = purpose_of(put, is_copy);

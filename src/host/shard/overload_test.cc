@@ -104,9 +104,11 @@ TEST(Overload, OptionalWorkStopsFirstAndAllIsWellFiveSecondsAfterThePressure) {
   host.world.run_for(5s);
   EXPECT_EQ(stall_cause(), pb::NOT_STALLED);
   reads.spawn(host.use(kRead));
-  EXPECT_GT(host.offer(1000, 1s, kWritten), 950);
+  host.offer(1000, 1s, kWritten);
   EXPECT_GT(host.prefetched(), 0);
   EXPECT_GT(host.shard.status().promoted_bytes(), 0);
+  EXPECT_TRUE(host.world.run_until([&] { return host.writes.size() == 0; }, 100ms));
+  EXPECT_GT(host.offer(1000, 10s, kWritten), 990);
 }
 
 TEST(PingPong, StaysASmallShareOfTheWritesWhenMorePagesAreHotThanLocalNvmHolds) {

@@ -25,6 +25,7 @@ Two risks remain, and the command states both. It cannot tell a paused node from
 `OutdatedInventory.ACopyThatHasMissedARefillDoesNotHideItsPages` fails without the fix. `AHostCannotTellFromAListWithoutGenerations` covers the earlier protocol.
 In eight runs of the tester's script, the command named 7.2 to 12 MiB, and each time less was lost. Two more gave no verdict within 200 s on an overloaded machine, for a reason that was not found.
 `DamagedInventory.DoesNotHidePagesThatOnlyASilentNodeHolds` failed without the holes. It now also expects the exact figure once the scrub has run, and its twin expects none beside good copies.
+`DamagedInventory.KnowsOfDamageThatNoReadHasMet` is expected to fail. To try: have `pool rm` order the running nodes to read their single copies, and wait for that.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A swap disk that cancels its reads still loses the count. The tester saw 256 rea
 
 ## Test
 
-`SlowlyFailingPoolPage.IsAnErrorInTheEnd` fails without the fix.
+`SlowlyFailingPoolPage.IsAnErrorInTheEnd` fails without the fix. `DamagedPoolPage.IsNotRetriedAfreshAfterACancelledRead` is expected to fail.
 
 ## Cost
 

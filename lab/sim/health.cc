@@ -87,16 +87,21 @@ std::string pending_stop(Cluster& cluster) {
   return {};
 }
 
-std::string retired_witness(Cluster& cluster) {
-  for (const Host& host : cluster.hosts) {
+// It would count towards the losses of the next faults.
+std::string outdated_witness(Cluster& cluster) {
+  for (Host& host : cluster.hosts) {
     const auto record = cluster.world.etcd.keys.find("disks/" + host.name());
     if (record == cluster.world.etcd.keys.end()) continue;
     pb::LedgerRoot root;
     root.ParseFromString(from_json<pb::DiskRecord>(record->first, record->second)->ledger_root());
-    for (const PoolServer& gone : cluster.pool_servers) {
-      const uint32_t id = std::to_underlying(gone.options().id);
-      if (gone.retired() && std::ranges::count(root.set().witnesses(), id, &pb::Witness::node) > 0)
-        return host.name() + " still has a retired witness";
+    for (const pb::Witness& witness : root.set().witnesses()) {
+      const PoolServer& server = *std::next(cluster.pool_servers.begin(), witness.node());
+      if (server.retired()) return host.name() + " still has a retired witness";
+      if (host.computer().etcd.cut_off) continue;  // A script keeps it from writing its root.
+      const auto own = cluster.world.etcd.keys.find("disks/" + server.name());
+      if (own != cluster.world.etcd.keys.end() &&
+          from_json<pb::DiskRecord>(own->first, own->second)->boot() != witness.boot())
+        return host.name() + " still names a former boot of " + server.name();
     }
   }
   return {};
@@ -174,7 +179,7 @@ std::string health_problem(Cluster& cluster) {
   if (found.empty()) found = pending_stop(cluster);
   if (found.empty()) found = owed_roll_call(cluster);
   if (found.empty()) found = remains_of_retired_nodes(cluster);
-  if (found.empty()) found = retired_witness(cluster);
+  if (found.empty()) found = outdated_witness(cluster);
   if (found.empty()) found = missing_copies(cluster);
   return found.empty() ? unpaid_memory(cluster) : found;
 }

@@ -27,8 +27,10 @@ class FaultSchedule {
 
   // One of the faults that take a host's disk at a chosen moment.
   void fail_idle_host_disk();
-  // One of the faults that strike during a reload or a start.
-  void disturb_idle_host();
+  // These strike during a host's reload or start.
+  void reload_onto_a_damaged_journal();
+  void interrupt_a_catch_up();
+  void announce_a_restore_late();
   // A second daemon of a host reaches a minority of the pool, if that has five nodes or more.
   void duplicate_idle_host();
 

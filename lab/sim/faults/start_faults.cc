@@ -51,21 +51,19 @@ Task<> disturb_a_start(Cluster& cluster) {
   victim.start();
 }
 
-// The host reboots on a copy that has all of its guests' writes, but not the moves that followed.
+// The host reboots on a copy that has all of its guests' writes, but not the compaction that their
+// frees have caused.
 Task<> interrupt_a_catch_up(Cluster& cluster) {
   Random& random = cluster.world.random();
   Host& host = random.pick(cluster.hosts);
   Computer& computer = host.computer();
-  const auto last_change = [&] {
-    return computer.rollback_marker.counter.value_or(CommitCounter{}).last_change();
-  };
-  for (auto& [name, tenant] : host.tenants) tenant.behavior.activity = Activity::fill;
-  Image copy;
-  CommitCounter copied;
-  do {
-    copy = computer.disk.durable();
-    copied = last_change();
-  } while (co_await wait_until(cluster, [&] { return last_change() != copied; }, 5s));
+  for (auto& [name, tenant] : host.tenants) {
+    if (tenant.behavior.resident_pages > 0) continue;
+    for (PageNo page = 0; page + 5 <= tenant.model.pages.size(); page += 5)
+      std::ignore = co_await tenant.space()->free({page, 4}, computer.process.now() + kJudgedWait);
+  }
+  const Image copy = computer.disk.durable();
+  co_await cluster.world.loop.sleep(random.spread(3s, 30s));
 
   spdlog::debug("fault: {} reboots on a copy of its disk that lacks only moves", host.name());
   host.lose_power();

@@ -70,7 +70,8 @@ void Simulation::run(bool always_mixes) {
   for (const auto isolated_fault :
        {&FaultSchedule::lose_disks_in_turn, &FaultSchedule::roll_back_into_etcd_outage,
         &FaultSchedule::duplicate_idle_host, &FaultSchedule::fail_idle_host_disk,
-        &FaultSchedule::disturb_idle_host}) {
+        &FaultSchedule::reload_onto_a_damaged_journal, &FaultSchedule::interrupt_a_catch_up,
+        &FaultSchedule::announce_a_restore_late}) {
     if (!world.random().chance(0.15)) continue;
     fill();
     note_pages_settled_in_pool();

@@ -48,11 +48,14 @@ class SmallShard {
     for (sim::Process& thread : threads_) thread.callback_cost = 20us;
     for (const auto& start : floods_) start();
     world_.run_for(1s);
+    // The writes must arrive at every stage of the cleaner's work, and several times: the median
+    // of one pass varies by a third either way.
+    constexpr uint64_t kStages = 21;
     std::vector<Duration> times;
-    for (uint64_t n = 0; n < 21; ++n) {
-      world_.run_for(n * 1ms);  // The writes must arrive at every stage of the cleaner's work.
+    for (uint64_t n = 0; n < 4 * kStages; ++n) {
+      world_.run_for(n % kStages * 1ms);
       const Time sent = world_.now();
-      EXPECT_TRUE(world_.run(disk.write(n * bytes, ByteView(chunk_).substr(0, bytes))));
+      EXPECT_TRUE(world_.run(disk.write(n % kStages * bytes, ByteView(chunk_).substr(0, bytes))));
       times.push_back(world_.now() - sent);
     }
     std::ranges::sort(times);
@@ -96,24 +99,25 @@ class SmallShard {
   Scope clients_;
 };
 
-// The mean over several seeds, since one run's median varies by a third either way.
-Duration median_write_beside(uint64_t depth, uint64_t bytes) {
-  constexpr int kSeeds = 8;
-  Duration sum = 0s;
-  for (int seed = 1; seed <= kSeeds; ++seed) {
-    SmallShard shard(seed);
-    for (const Flood flood : {Flood::reads, Flood::reads, Flood::writes, Flood::writes}) {
-      shard.add_flooder(flood, depth);
-    }
-    sum += shard.median_write(bytes);
+Duration median_write_beside(uint64_t depth, uint64_t bytes, uint64_t seed) {
+  SmallShard shard(seed);
+  for (const Flood flood : {Flood::reads, Flood::reads, Flood::writes, Flood::writes}) {
+    shard.add_flooder(flood, depth);
   }
-  return sum / kSeeds;
+  return shard.median_write(bytes);
 }
 
+// Each suite is a job of its own, and a seed is slow.
+class Fairness : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(FirstSeeds, Fairness, testing::Values(1, 2, 3));
+INSTANTIATE_TEST_SUITE_P(NextSeeds, Fairness, testing::Values(4, 5, 6));
+INSTANTIATE_TEST_SUITE_P(LastSeeds, Fairness, testing::Values(7, 8));
+
 // Four chunks in flight are enough for a flooder to use its whole share of the loop.
-TEST(Fairness, ASwapOutDoesNotSlowDownWithWhatNeighboursHaveInFlight) {
+TEST_P(Fairness, ASwapOutDoesNotSlowDownWithWhatNeighboursHaveInFlight) {
   for (const uint64_t bytes : {uint64_t{kPageSize}, kChunkBytes}) {
-    EXPECT_LT(seconds(median_write_beside(64, bytes)), 2 * seconds(median_write_beside(4, bytes)))
+    EXPECT_LT(seconds(median_write_beside(64, bytes, GetParam())),
+              2 * seconds(median_write_beside(4, bytes, GetParam())))
         << bytes;
   }
 }

@@ -35,3 +35,5 @@ The idle timer (commit 003431b0) shifted the simulator's random stream, and 13 s
 - `Misreads.InTheCacheKeepNoPageFromBeingDemoted` and `Streaming.CopyingAGuestWritesAlmostNothingAndLeavesItsResidentPages`, which just missed their limits: 31 pages for under 31, and 34 for under 32.
 
 `HalfRefilledCopy` has since been traced: its set-up counted the bytes of a moved copy in freed space. It now passes with seeds 1 to 30.
+In `CurrentDiskOnABranch`, each write that failed in 16 other random streams was to a page that had moved to the unreachable pool, and was rightly refused. `NewMembersThatHeard…` now passes in 48 of 48 streams, for a reason that was not found.
+`Streaming.CopyingAGuest…` still misses its limit in 2 of 16, with 33 and 39 evicted pages. Unsplit huge pages explain only 6 and 11 of those. The rest probably make room for the stream's window of up to 48 frames.

@@ -145,11 +145,19 @@ TEST_F(RiskOfADeadNode, IsNotOverstatedJustAfterADrain) {
   cluster.add_pool_node().start();
   heal();
   PoolServer& leaver = node(0);
+  // Otherwise the host may happen to take an inventory just after the last move.
+  host.computer().port.tamper = [](bool is_reply, Bytes& message) {
+    pb::Request request;
+    if (is_reply || !request.ParseFromString(message) || !request.has_list_segments()) return;
+    request.clear_list_segments();
+    message = request.SerializeAsString();
+  };
   world.run(order_drain(cluster, leaver));
   ASSERT_TRUE(world.run_until([&] { return leaver.status().state() == pb::PoolMember::LEFT; }));
   leaver.kill();  // The host may not have heard yet that it has left.
   dead.kill();
   ASSERT_TRUE(world.run_until([&] { return bytes_said_to_be_unreachable() > 0; }, 1s));
+  host.computer().port.tamper = nullptr;
   const std::string said = refusal_for(dead, false);
   EXPECT_TRUE(said.contains("No host that answered has a page without a copy")) << said;
   EXPECT_TRUE(said.contains("has gone bad unnoticed is lost with pool/1")) << said;

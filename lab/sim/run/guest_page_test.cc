@@ -220,16 +220,13 @@ TEST(GuestPage, AnUnchangedPageIsWrittenAgainIfItsCopiesHaveGoneBadUnnoticed) {
   }
 }
 
-// The shard drops some copies of resident pages to make room. Those pages are written again, and
-// so are the few whose copies it is dropping or moving at that moment.
-TEST(GuestPage, UnchangedPagesWithGoodCopiesAreNotWrittenAgain) {
-  for (const auto is_in_tier : {&PageLocation::is_local, &PageLocation::in_pool}) {
-    // Local copies last only where NVM has room for them.
-    PooledGuest run(3, is_in_tier == &PageLocation::is_local ? 8 * kMiB : kMiB);
-    run.take_in_all_pages(is_in_tier);
+struct Evictions {
+  // Of the resident pages with a copy in that tier.
+  void add(PooledGuest& run, bool (PageLocation::*is_in_tier)() const) {
     std::map<PageNo, Version> versions;
     for (PageNo page = 0; page < kPages; ++page) {
-      if ((run.location_of(page).*is_in_tier)()) versions[page] = run.memory->noted_version(page);
+      if (run.memory->is_present(page) && (run.location_of(page).*is_in_tier)())
+        versions[page] = run.memory->noted_version(page);
     }
     const auto has_lost_its_copy = [&](const auto& entry) {
       const PageLocation location = run.location_of(entry.first);
@@ -241,13 +238,48 @@ TEST(GuestPage, UnchangedPagesWithGoodCopiesAreNotWrittenAgain) {
       return run.memory->held_pages() <= 16;
     }));
     std::erase_if(versions, [&](const auto& entry) { return !run.memory->is_saved(entry.first); });
-    const int64_t evicted = std::ssize(versions);
-    EXPECT_GT(evicted, 64);
-    const int64_t kept = std::ranges::count_if(versions, [&](const auto& before) {
+    evicted += std::ssize(versions);
+    kept += std::ranges::count_if(versions, [&](const auto& before) {
       return run.memory->noted_version(before.first) == before.second;
     });
+  }
+  void expect_most_kept() const {
+    EXPECT_GT(evicted, 64);
     EXPECT_GT(kept, evicted * 3 / 4);
   }
+
+  int64_t evicted = 0;
+  int64_t kept = 0;
+};
+
+// The shard drops some copies of resident pages to make room. Those pages are written again, and
+// so are the few whose copies it is dropping or moving at that moment.
+TEST(GuestPage, UnchangedPagesWithGoodCopiesAreNotWrittenAgain) {
+  for (const auto is_in_tier : {&PageLocation::is_local, &PageLocation::in_pool}) {
+    // Local copies last only where NVM has room for them.
+    PooledGuest run(3, is_in_tier == &PageLocation::is_local ? 8 * kMiB : kMiB);
+    run.take_in_all_pages(is_in_tier);
+    Evictions evictions;
+    evictions.add(run, is_in_tier);
+    evictions.expect_most_kept();
+  }
+}
+
+// The host soon drops such copies, so the guest takes in only a few local pages at a time.
+TEST(GuestPage, NorAreThoseWithLocalCopiesInTightNvm) {
+  PooledGuest run;
+  Evictions evictions;
+  for (int round = 0; round < 32; ++round) {
+    run.guest(0).set_limits({.entitlement = 48}, false);
+    for (int taken = 0, tries = 0; taken < 16 && tries < 1000; ++tries) {
+      const PageNo page = run.world.random().below(kPages);
+      if (!run.location_of(page).is_local()) continue;
+      run.world.run(run.memory->access(page, std::nullopt, 0));
+      ++taken;
+    }
+    evictions.add(run, &PageLocation::is_local);
+  }
+  evictions.expect_most_kept();
 }
 
 // KVM asks for a writable page even if its guest only reads.

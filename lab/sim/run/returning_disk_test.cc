@@ -696,7 +696,8 @@ TEST(ReturningDiskWithAnUnansweredWrite, GivesItUpForACopyOfARecoveredDiskAfterA
   ASSERT_TRUE(script.host_comes_back());
   script.world.run_for(2s);
   const Image copy = script.host.computer().disk.durable();
-  script.write_and_kill_host(script.pages_where(&PageLocation::in_pool).front(), [&] {
+  const std::vector<PageNo> pooled = script.pages_where(&PageLocation::in_pool);
+  script.write_and_kill_host(pooled.front(), [&] {
     script.cut_host_off_both_ways();
     script.host.computer().etcd.cut_off = true;
   });
@@ -704,6 +705,7 @@ TEST(ReturningDiskWithAnUnansweredWrite, GivesItUpForACopyOfARecoveredDiskAfterA
   const Etcd::Keys backup = script.world.etcd.keys;
   const Image original = script.swap_disk(copy);
   ASSERT_TRUE(script.host_comes_back());
+  const Version shown = script.version_of(pooled.front());
   script.serve_on_empty_disk();
   script.host.lose_power();
   script.heal_and_read();
@@ -712,6 +714,8 @@ TEST(ReturningDiskWithAnUnansweredWrite, GivesItUpForACopyOfARecoveredDiskAfterA
   script.swap_disk(original);
   ASSERT_TRUE(script.host_comes_back());
   EXPECT_THAT(script.pages_where(&PageLocation::is_local), testing::IsEmpty());
+  EXPECT_EQ(script.pages_where(&PageLocation::in_pool), pooled);
+  EXPECT_EQ(script.version_of(pooled.front()), shown);
   script.host.lose_power();
   script.heal_and_read();
 }

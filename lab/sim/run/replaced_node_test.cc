@@ -1,0 +1,41 @@
+// A pool node is started on another machine, while its first daemon runs on and cannot reach etcd.
+#include "pool/manager/test_pool.h"
+#include "sim/run/test_known_bug.h"
+
+namespace tierswap::sim {
+namespace {
+
+struct Replacement {
+  Replacement() {
+    pool.nodes[0].computer.etcd.cut_off = true;
+    EXPECT_TRUE(pool.world.run(second.start()));
+    EXPECT_TRUE(pool.world.run_until([&] { return second.status().caught_up(); }, 20s));
+    pool.world.run_for(5s);
+  }
+  ~Replacement() { machine.kill(); }
+
+  TestPool pool{3};
+  TestOwner owner{pool};  // It still calls the first daemon.
+  Computer machine{pool.world, "pool/0", 16 * kMiB};
+  PoolNode second{machine.machine(), {"test", PoolNodeId{0}, "other", "other"}};
+};
+
+TEST(ReplacedPoolNode, APeerTakesNoSegmentFromItsFirstDaemon) {
+  expect_known_bug("N1861", "the first daemon's copy counts", [] {
+    Replacement run;
+    EXPECT_FALSE(run.owner.put(0, 1, 1)) << "the first daemon's copy counts";
+  });
+}
+
+TEST(ReplacedPoolNode, RepairCountsNoCopyOfItsFirstDaemon) {
+  Replacement run;
+  const bool is_stored = run.owner.put(0, 1, 1).has_value();
+  run.pool.world.run_for(30s);
+  const std::array nodes = {&run.second, run.pool.nodes[1].running.get(),
+                            run.pool.nodes[2].running.get()};
+  const auto has_copy = [](PoolNode* node) { return node->status().used_bytes() > 0; };
+  EXPECT_EQ(std::ranges::count_if(nodes, has_copy), is_stored ? 2 : 0);
+}
+
+}  // namespace
+}  // namespace tierswap::sim

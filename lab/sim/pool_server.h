@@ -40,8 +40,9 @@ class PoolServer final : public Node {
   bool draining = false;
   bool drained_by_force = false;  // Only `pool drain --force` would have let it leave.
   Time disk_lost_at = Time::min();
-  bool lost_data = false;              // Since the cluster was last seen healed.
-  bool has_unrepaired_damage = false;  // A bad sector may lie unnoticed for any length of time.
+  bool lost_data = false;               // Since the cluster was last seen healed.
+  bool has_unrepaired_damage = false;   // A bad sector may lie unnoticed for any length of time.
+  bool has_damaged_record_log = false;  // Likewise. Only for bug N1881.
 
  private:
   Task<Result<>> run_daemon() override {

@@ -33,6 +33,19 @@ CausesForOrders causes_for(const Cluster& cluster, const Host& host) {
               host.may_have_unrecorded_first_change && !host.earlier_copy_that_ran()};
 }
 
+// Bug N1881: any bad block in a record log makes its node a lost witness. This goes with the fix.
+bool waits_over_a_damaged_record_log(Cluster& cluster, const std::string& awaited) {
+  const size_t damaged = std::ranges::count_if(cluster.pool(), [](const PoolServer* server) {
+    return server->has_damaged_record_log && !server->lost_data && !server->draining;
+  });
+  const bool explains =
+      damaged > 0 && may_need_order({.two_pool_nodes_were_lost =
+                                         cluster.pool_nodes_lost_since_healing() + damaged >= 2},
+                                    awaited);
+  if (explains) spdlog::debug("bug N1881: a damaged record log costs an order");
+  return explains;
+}
+
 }  // namespace
 
 bool may_need_order(const CausesForOrders& causes, const std::string& awaited) {
@@ -48,7 +61,9 @@ bool may_need_order(const CausesForOrders& causes, const std::string& awaited) {
 void give_orders_after_restore(Cluster& cluster) {
   for (Host& host : cluster.hosts) {
     const std::string awaited = host.waiting_for();
-    if (!may_need_order(causes_for(cluster, host), awaited)) continue;
+    if (!may_need_order(causes_for(cluster, host), awaited) &&
+        !waits_over_a_damaged_record_log(cluster, awaited))
+      continue;
     spdlog::debug("an operator decides for {}, which waits for {}", host.name(), awaited);
     if (host.remedy() == pb::TRUST_DISK) {
       decide_on_disk(cluster, host);

@@ -45,7 +45,7 @@ class Nvm {
   // The size that it had when it was opened. What it lacked reads as zeros, and is added by the
   // first write. So a node that refuses the disk leaves it as it was.
   virtual uint64_t found_size() const { return size(); }
-  // Whether the file has a hole here. A node leaves none, but a copy that was padded does.
+  // Whether this block is a hole. A node leaves none at its end, but a copy that was padded does.
   virtual bool has_hole_at(uint64_t /*offset*/) const { return false; }
   // Whether it is known that no write to it has ever succeeded. Zeros do not show that, since
   // damage can leave them too.

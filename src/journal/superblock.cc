@@ -115,6 +115,25 @@ Task<std::optional<pb::Superblock>> read_copy(Nvm& nvm, uint64_t offset,
   co_return std::nullopt;
 }
 
+// Release 0.2.0 could give the first superblocks a new size while the new end was unwritten. The
+// last bytes that are not zeros are then the superblock of the former end. If that has every
+// commit, nothing has been put behind it.
+Task<bool> has_only_just_grown(Nvm& nvm, const pb::Superblock& newest) {
+  for (uint64_t end = offsets_on(newest.disk_bytes()).back(), start = 0; end > 0; end = start) {
+    start = end - std::min(end, kMiB);
+    if (nvm.has_hole_at(start)) continue;
+    const Bytes piece = (co_await salvage(nvm, start, end - start, &Nvm::read_uncached)).bytes;
+    const size_t last_byte = piece.find_last_not_of('\0');
+    if (last_byte == Bytes::npos) continue;
+    const uint64_t block = last_byte - last_byte % kBlockSize;
+    const auto former = decode(ByteView(piece).substr(block, kSectorSize));
+    if (!former || offsets_on(former->disk_bytes()).back() != start + block) break;
+    co_return former->frame_key() == newest.frame_key() &&
+        former->durable_commits() == newest.durable_commits();
+  }
+  co_return false;
+}
+
 }  // namespace
 
 Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superblock expected,
@@ -135,7 +154,8 @@ Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superb
   }
   // The last block holds only a superblock, so a file that lacks just that one is whole.
   const uint64_t last = offsets_on(whole_bytes).back();
-  if (!nvm.is_new() && nvm.has_hole_at(last) && nvm.has_hole_at(last - kBlockSize))
+  if (!nvm.is_new() && nvm.has_hole_at(last) && nvm.has_hole_at(last - kBlockSize) &&
+      !(newest && co_await has_only_just_grown(nvm, *newest)))
     co_return refuse_short_disk("its end was never written");
   if (newest) co_return newest;
   for (int look = 0; look < 2 && nvm.is_new(); ++look) {  // The first may be a misread.

@@ -63,7 +63,10 @@ int write_zeros(int file, uint64_t from, uint64_t size, bool uncached) {
   // Allocating first fails early, without filling a file system that others use too.
   struct statvfs disk{};
   if (::fstatvfs(file, &disk) == 0 && disk.f_bavail * disk.f_frsize < size - from) return ENOSPC;
-  if (::fallocate(file, 0, 0, static_cast<off_t>(size)) != 0 && errno != EOPNOTSUPP) return errno;
+  // The length grows only with the zeros, so the next start finishes what a kill has interrupted.
+  if (::fallocate(file, FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size)) != 0 &&
+      errno != EOPNOTSUPP)
+    return errno;
   const Bytes zeros(tuning::kZeroFillWriteBytes, '\0');
   for (uint64_t done = from, dropped = from; done < size;) {
     const ssize_t written =

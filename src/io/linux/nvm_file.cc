@@ -59,7 +59,8 @@ class NvmFile final : public Nvm {
   uint64_t found_size() const override { return found_size_; }
   bool is_new() const override { return was_new_ && !is_accepted_; }
   bool has_hole_at(uint64_t offset) const override {
-    return std::cmp_equal(::lseek(file_.get(), static_cast<off_t>(offset), SEEK_HOLE), offset);
+    const off_t data = ::lseek(file_.get(), static_cast<off_t>(offset), SEEK_DATA);
+    return data < 0 ? errno == ENXIO : std::cmp_greater_equal(data, offset + kPageSize);
   }
 
   // The other process is dead by now, so giving up would leave the node without a daemon.
@@ -237,15 +238,30 @@ class NvmFile final : public Nvm {
     if (!is_accepted_ && found_size_ < size()) {
       if (const Result<> grown = grow(); !grown) return grown;
     }
-    if (const int error = write_all(file_.get(), writes, options_.direct))
-      return failed("write", error);
-    if (::fdatasync(file_.get()) != 0) return failed("write", errno);
+    if (!is_accepted_) {
+      if (const Result<> filled = fill_hole_before_last_block(); !filled) return filled;
+    }
+    if (const Result<> written = write_and_sync(writes); !written) return written;
     if (!is_accepted_.exchange(true)) {
       const Result<> marked = options_.device.empty() ? remove_blank_mark(options_.path)
                                                       : write_device_note(options_.path, size());
       if (!marked) return marked;
     }
     return still_exists();
+  }
+
+  Result<> write_and_sync(std::span<const NvmWrite> writes) const {
+    if (const int error = write_all(file_.get(), writes, options_.direct))
+      return failed("write", error);
+    return ::fdatasync(file_.get()) == 0 ? Result<>() : failed("write", errno);
+  }
+
+  // A sparse copy has one, and so has a file whose growth was cut short. If that file lost its last
+  // block too, it would look like an unfinished copy.
+  Result<> fill_hole_before_last_block() const {
+    if (size() < 2 * kPageSize) return {};
+    const NvmWrite zeros{(size() / kPageSize - 2) * kPageSize, Bytes(kPageSize, '\0')};
+    return has_hole_at(zeros.offset) ? write_and_sync({&zeros, 1}) : Result<>();
   }
 
   // Through a descriptor without direct I/O, since a crash may have left the end anywhere.

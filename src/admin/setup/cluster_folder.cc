@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/fsuid.h>
+#include <sys/stat.h>
 
 #include "base/address.h"
 #include "daemon/files.h"
@@ -30,7 +32,7 @@ Result<> write_admin(const ClusterFolder& folder, AdminConfig admin) {
       if (!within.empty() && *within.begin() != "..") *path = within;
     }
   }
-  return write_file(admin_config_file(folder.path()), render_config(admin));
+  return folder.write(admin_config_file(folder.path()), render_config(admin));
 }
 
 Result<Fd> lock_folder(const fs::path& path) {
@@ -94,7 +96,26 @@ Result<Fd> ClusterFolder::lock_for_new_cluster() const {
               path_.string() + " already holds a cluster's keys; name a new folder");
 }
 
+// The owner may have no access, as when root has unpacked a backup in its own home.
+Result<> ClusterFolder::write(const fs::path& file, ByteView contents) const {
+  struct stat admin{};
+  if (::geteuid() == 0 && ::stat(admin_config_file(path_).c_str(), &admin) == 0 &&
+      admin.st_uid != 0) {
+    ::setfsgid(admin.st_gid);
+    ::setfsuid(admin.st_uid);
+    const bool is_written = write_file(file, contents).has_value();
+    ::setfsuid(::geteuid());
+    ::setfsgid(::getegid());
+    if (is_written) return {};
+  }
+  return write_file(file, contents);
+}
+
 Result<Authority> ClusterFolder::read_authority() const {
+  for (const fs::path& file : {path_ / "keys/ca.crt", path_ / "keys/ca.key"}) {
+    if (::access(file.c_str(), R_OK) != 0 && errno != ENOENT)
+      return fail_errno("cannot read " + file.string());
+  }
   return Authority::load({read_file(path_ / "keys/ca.crt"), read_file(path_ / "keys/ca.key")});
 }
 
@@ -191,7 +212,7 @@ Result<> ClusterDraft::write() const {
                             file.string()));
   }
   for (const auto& [file, contents] : files_) {
-    if (Result<> written = write_file(file, contents); !written) return written;
+    if (Result<> written = folder_.write(file, contents); !written) return written;
   }
   return write_admin(folder_, admin_);
 }

@@ -47,6 +47,9 @@ class ClusterFolder {
   Result<Fd> lock_for_new_cluster() const;
   Result<AdminConfig> read_admin() const { return read_admin_config(path_); }
   Result<Authority> read_authority() const;
+  // Replaces a file within it. Root does so as the cluster's owner, who could not read it
+  // otherwise.
+  Result<> write(const std::filesystem::path& file, ByteView contents) const;
 
   // Blanks a retired node's address in admin.toml. Its number stays taken, and its config and keys
   // stay where they are.

@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "base/address.h"
-#include "daemon/files.h"
 #include "io/linux/tuning.h"
 #include "registry/registry.h"
 
@@ -83,7 +82,8 @@ Result<> KeyRing::renew_authority() {
 Result<> KeyRing::renew(const std::string& name, std::chrono::days lifetime) {
   const Result<Holder> holder = find(name);
   if (!holder) return fail(holder);
-  return write_file(holder->file, authority_.renew(holder->certificate, hosts_of(name), lifetime));
+  return ClusterFolder(folder_).write(
+      holder->file, authority_.renew(holder->certificate, hosts_of(name), lifetime));
 }
 
 // The list comes first. If the new key did, a repeated command would miss the stolen one.
@@ -93,8 +93,8 @@ Result<> KeyRing::revoke(const std::string& name) {
   Result<> done = add_revocations({holder->certificate.serial()});
   if (!done || holder->is_retired) return done;
   const Credentials fresh = authority_.certify(name, hosts_of(name));
-  done = write_file(fs::path(holder->file).replace_extension("key"), fresh.key);
-  return done ? write_file(holder->file, fresh.certificate) : done;
+  done = ClusterFolder(folder_).write(fs::path(holder->file).replace_extension("key"), fresh.key);
+  return done ? ClusterFolder(folder_).write(holder->file, fresh.certificate) : done;
 }
 
 void KeyRing::forewarn(const std::string& name, const std::string& address) const {
@@ -187,7 +187,8 @@ Result<> KeyRing::write_everywhere(const fs::path& name, const std::string& cont
   std::set<fs::path> folders = {folder_ / "keys"};
   for (const auto& [holder_name, holder] : holders_) folders.insert(holder.file.parent_path());
   for (const fs::path& folder : folders) {
-    if (Result<> written = write_file(folder / name, contents); !written) return written;
+    if (Result<> written = ClusterFolder(folder_).write(folder / name, contents); !written)
+      return written;
   }
   return {};
 }

@@ -45,6 +45,7 @@ class DiskCheck {
 
  private:
   void report(State state, std::string problem) {
+    disk_.may_be_torn = false;
     if (state <= disk_.state) return;
     disk_.state = state;
     disk_.problem = std::move(problem);
@@ -81,8 +82,12 @@ class DiskCheck {
     last_missing_ = survey->last_missing;
     if (survey->fault == LogSurvey::Fault::damage)
       return fail(Code::corrupt, "the log is damaged at " + survey->where);
-    if (survey->fault == LogSurvey::Fault::hole)
+    if (survey->fault == LogSurvey::Fault::hole) {
+      const bool is_first_problem = disk_.state == State::whole;
       report(State::incomplete, "the log has a hole at " + survey->where);
+      disk_.may_be_torn = is_first_problem;
+      disk_.may_hide_entries = survey->may_hide_entries;
+    }
     if (last_missing_ > newest_good_snapshot(member_))
       return fail(Code::corrupt, "the log lacks entries that no intact snapshot covers");
     return {};

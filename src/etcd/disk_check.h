@@ -26,6 +26,9 @@ struct CheckedDisk {
   std::string problem;            // Unless it is whole.
   bool has_bad_database = false;  // So etcd may answer wrongly.
   LogSummary reached;             // As far as anything on it shows that its log has come.
+  bool may_hide_entries = false;  // See LogSurvey.
+  // It is incomplete only by a hole in its log, and nothing on it shows that the hole was synced.
+  bool may_be_torn = false;
 
   // The rest is only for a usable disk.
   LogSummary log;

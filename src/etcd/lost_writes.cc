@@ -13,11 +13,12 @@ bool may_have_lost_writes(std::span<const WaitingMember> members) {
   size_t with_lost_data = 0;
   for (const WaitingMember& member : members) {
     // A damaged disk shows how far it had come. An old one had come further than it shows.
+    // An entry with a hole counts, since no disk shows whether it was acknowledged.
     const bool had_more =
         member.reached.end > newest || (member.lost_data && member.log.end == newest);
     if (had_more || member.has_restore_pending) return true;
     with_committed += member.reached.end >= committed;
-    with_lost_data += member.lost_data;
+    with_lost_data += member.may_have_had_any_entry();
   }
   // A majority had synced each committed entry, and no power cut changes that.
   return with_committed <= members.size() / 2 || with_lost_data > members.size() / 2;

@@ -93,6 +93,9 @@ class DiskPreparation {
            !(counter_ && counter_->incarnation == marker_->incarnation && *counter_ >= *marker_);
   }
 
+  // Only a power cut tears a write, and that erases the marker.
+  bool may_be_torn() const { return disk_.may_be_torn && !marker_; }
+
   Result<> start_unaided(EtcdOverride order) {
     if (disk_.state == State::empty) {
       if (order != EtcdOverride::none)
@@ -160,10 +163,12 @@ class DiskPreparation {
         disk_.state == State::empty || (disk_.is_usable() && !has_history(disk_.reached));
     std::error_code ignored;
     const bool is_founding = has_no_history && !marker_ && fs::exists(config_.first_start, ignored);
+    const bool is_intact = disk_.state == State::whole || may_be_torn();
     return {.log = disk_.is_usable() ? disk_.log
                                      : LogSummary{.current_term = disk_.reached.current_term},
-            .lost_data = disk_.state != State::whole || is_behind_marker() || is_founding,
+            .lost_data = !is_intact || is_behind_marker() || is_founding,
             .reached = disk_.reached,
+            .may_hide_entries = disk_.may_hide_entries,
             .has_restore_pending = is_restore(pending_era(config_.data)),
             .is_founding = is_founding};
   }
@@ -171,6 +176,8 @@ class DiskPreparation {
   std::string doubt(bool is_denied) {
     if (disk_.state == State::damaged || disk_.state == State::unreadable)
       return "this member's disk cannot be used: " + disk_.problem;
+    if (may_be_torn())
+      return "a power cut may have torn this member's last write: " + disk_.problem;
     if (disk_.state == State::incomplete)
       return "this member's disk is old or empty: " + disk_.problem;
     if (disk_.state == State::empty || is_behind_marker())

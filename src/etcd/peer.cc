@@ -41,6 +41,7 @@ Result<std::unique_ptr<HttpsProxy>> announce(LinuxLoop& loop, const EtcdMemberCo
   json state = self.log;
   state["lost_data"] = self.lost_data;
   state["reached"] = self.reached;
+  state["may_hide_entries"] = self.may_hide_entries;
   state["has_restore_pending"] = self.has_restore_pending;
   state["is_founding"] = self.is_founding;
   const auto answer = [body = state.dump()](const ProxyRules::Request& request) {
@@ -125,6 +126,7 @@ MemberState EtcdPeer::state_in(const HttpAnswer& answer) const {
     return WaitingMember{.log = reply,
                          .lost_data = reply.value("lost_data", true),
                          .reached = reply.value("reached", reply),
+                         .may_hide_entries = reply.value("may_hide_entries", false),
                          .has_restore_pending = reply.value("has_restore_pending", false),
                          .is_founding = reply.value("is_founding", false)};
   }

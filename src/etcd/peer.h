@@ -33,10 +33,12 @@ struct WaitingMember {
   LogSummary log;          // It has no entries unless its disk can be used.
   bool lost_data = false;  // It knows that its disk is old, empty or damaged.
   // Releases up to 0.2.0 say nothing of the rest.
-  LogSummary reached{};  // See CheckedDisk.
+  LogSummary reached{};  // See CheckedDisk for these two.
+  bool may_hide_entries = false;
   bool has_restore_pending = false;
   bool is_founding = false;  // See founding.h.
 
+  bool may_have_had_any_entry() const { return lost_data || may_hide_entries; }
   bool operator==(const WaitingMember&) const = default;
 };
 

@@ -90,7 +90,7 @@ class DiskScrub {
       running += std::holds_alternative<RunningMember>(peer.state());
       if (const auto* member = std::get_if<WaitingMember>(&peer.state())) {
         ++waiting;
-        lost_data += member->lost_data;
+        lost_data += member->may_have_had_any_entry();
       }
     }
     co_return running >= majority_ ||

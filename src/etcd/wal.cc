@@ -145,12 +145,18 @@ class LogReader {
   const std::string& where() const { return where_; }
   bool is_in_fault() const { return is_in_fault_; }
 
+  // The newest entry behind a hole, and whether the log ends with it, but for records of other
+  // types. The first record behind a hole is not visited, since its checksum cannot be checked.
+  LogEnd entry_behind_hole() const { return entry_behind_hole_; }
+  bool ends_with_that_entry() const { return ends_with_that_entry_; }
+
  private:
   void read_records(const std::string& name, const WalContents& file, const Visitor& visit) {
     Record record;
     size_t records = 0;
     for (uint64_t at = 0; at < file.end();) {
       const bool is_parsed = file.parse(at, record);
+      if (is_parsed && fault_ == Fault::hole) look_behind_hole(file, at, record);
       if (is_parsed && follows(record) && fits_its_type(record, records)) {
         checksum_ = record.checksum();
         is_in_fault_ = false;
@@ -169,6 +175,18 @@ class LogReader {
       at += kWord;
     }
     if (records < kOpeningRecords) note(Fault::damage, name, 0);
+  }
+
+  void look_behind_hole(const WalContents& file, uint64_t at, const Record& record) {
+    if (record.type() == Record::ENTRY) {
+      const auto entry = data_of<pb::EtcdLogEntry>(record);
+      if (entry.index() == 0) return;
+      entry_behind_hole_ = std::max(entry_behind_hole_, {entry.term(), entry.index()});
+    } else if (at != after_that_entry_) {
+      return;
+    }
+    after_that_entry_ = file.next(at);
+    ends_with_that_entry_ = after_that_entry_ >= file.end();
   }
 
   bool follows(const Record& record) const {
@@ -212,6 +230,9 @@ class LogReader {
   Fault fault_ = Fault::none;
   std::string where_;
   bool is_in_fault_ = false;  // No good record has followed the last bad one.
+  LogEnd entry_behind_hole_;
+  uint64_t after_that_entry_ = 0;
+  bool ends_with_that_entry_ = false;
 };
 
 // Works out from a log's records what etcd would have in its Raft log.
@@ -346,8 +367,15 @@ Result<LogSurvey> survey_log(const fs::path& member, const EntryVisitor& visit) 
                    .reached = replay.summary(),
                    .last_missing = usable.last_missing()};
   // Unless a later entry shows otherwise, the bad record may have been the last one.
-  if (reader.is_in_fault() || (before_fault && survey.reached.end == survey.log.end))
-    ++survey.reached.end.index;
+  LogEnd& end = survey.reached.end;
+  if (survey.fault == Fault::hole) {
+    end = std::max(end, reader.entry_behind_hole());
+    survey.may_hide_entries = !reader.ends_with_that_entry();
+    if (survey.may_hide_entries)
+      end = {std::max(end.term, survey.reached.current_term), end.index + 1};
+  } else if (reader.is_in_fault() || (before_fault && end == survey.log.end)) {
+    ++end.index;
+  }
   return survey;
 }
 

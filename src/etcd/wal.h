@@ -51,8 +51,10 @@ struct LogSurvey {
 
   LogSummary log;  // Up to the first fault.
   Fault fault = Fault::none;
-  std::string where;          // Of the first fault.
-  LogSummary reached;         // As far as the log shows that it has come, behind any fault too.
+  std::string where;   // Of the first fault.
+  LogSummary reached;  // As far as the log shows that it has come, behind any fault too.
+  // No entry lies behind the last hole, so that may hide more entries than `reached` counts.
+  bool may_hide_entries = false;
   uint64_t last_missing = 0;  // The log has every entry after this one. A snapshot must cover it.
 };
 

@@ -132,8 +132,6 @@ class CatchUp {
       newest = {std::max(newest.end, log.end), std::max(newest.current_term, log.current_term)};
     }
     if (may_have_lost_writes(answers) && !co_await note_restore()) co_return false;
-    // Every member that had some write may have rebooted on an older disk.
-    if (!note(EraCause::cold_start)) co_return false;
     const uint64_t new_term = newest.current_term + 1;
     if (self_.log.end == newest.end && own_.member != 0) co_return keep_own_log(new_term);
     co_return source&& co_await copy_from(*source, DiskCopy::Database::from_file, newest.end,
@@ -205,8 +203,15 @@ class CatchUp {
     co_return report(source, id ? install(copy, *id, min_term) : fail(id));
   }
 
-  // After a kill, the former disk's marker would make the new one look old.
+  // Only a member that goes on without a quorum needs a `min_term`. Every member that had some
+  // write may then have rebooted on an older disk. That is noted no sooner than here, since the
+  // note of an attempt that fails would begin a needless era later.
   Result<> install(DiskCopy& copy, uint64_t member_id, uint64_t min_term) {
+    if (min_term != 0 || copy.has_era_pending()) {
+      if (Result<> noted = note_pending_era(config_.data, EraCause::cold_start); !noted)
+        return noted;
+    }
+    // After a kill, the former disk's marker would make the new one look old.
     marker_.erase();
     return copy.install(member_id, min_term);
   }

@@ -197,7 +197,8 @@ Task<Result<>> DiskCopy::fetch(EtcdPeer& source, Database database, LogEnd wante
   const Result<json> before = co_await get_json(source, kListing);
   if (!before) co_return fail(before);
   Result<> done = prepare();
-  if (const auto cause = notes_in(*before).pending_era; done && cause)
+  pending_era_ = notes_in(*before).pending_era;
+  if (const auto cause = pending_era_; done && cause && *cause != EraCause::cold_start)
     done = note_pending_era(own_.parent_path(), *cause);
   if (done && before->contains(kSealFile))
     done = write_file(copy_ / kSealFile, before->value(kSealFile, ""));

@@ -52,6 +52,8 @@ class DiskCopy {
   Result<> link(const std::filesystem::path& member, LogEnd wanted);
 
   const DatabaseSeal& seal() const { return checked_.seal; }  // Once one of those has succeeded.
+  // Whether the source had one. fetch() has noted its cause here, unless that is a cold start.
+  bool has_era_pending() const { return pending_era_.has_value(); }
 
   // Makes the copy this member's disk, durably. The arguments are those of adopt_log().
   Result<> install(uint64_t member_id, uint64_t min_term);
@@ -66,6 +68,7 @@ class DiskCopy {
   std::filesystem::path own_;
   std::filesystem::path copy_;
   CheckedDisk checked_;
+  std::optional<EraCause> pending_era_;
 };
 
 }  // namespace tierswap

@@ -49,6 +49,7 @@ Result<> supervise(const EtcdMemberConfig& config, const Fd& pipe, Fd starting,
   std::optional<CommitCounter> recorded;
   const auto update_marker = [&] {
     const std::optional<CommitCounter> counter = log.counter();
+    if (counter) log.pin_end();
     if (!counter || counter == recorded) return;
     locked->rollback_marker->write(*counter);
     recorded = counter;

@@ -10,6 +10,9 @@ namespace tierswap::tuning {
 // the supervisor are both killed, a rollback of less than this is treated like a reboot. A shorter
 // interval costs more syncs of the log.
 constexpr Duration kEtcdMarkerInterval = 50ms;
+// How much of the log, from its end on, is then locked in memory. Two such ranges fit the smallest
+// default of RLIMIT_MEMLOCK.
+constexpr uint64_t kEtcdPinnedLogBytes = 32 * kKiB;
 
 // How often a member looks whether etcd has written its first log.
 constexpr Duration kEtcdFirstLogPollInterval = 20ms;

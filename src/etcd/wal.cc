@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/mman.h>
 
 #include <boost/crc.hpp>
 #include <fstream>
@@ -9,9 +10,11 @@
 #include <optional>
 #include <random>
 
+#include "base/limits.h"
 #include "daemon/files.h"
 #include "etcd/disk_files.h"
 #include "etcd/etcd_log.pb.h"
+#include "etcd/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -445,6 +448,16 @@ Result<> adopt_log(const fs::path& member, uint64_t member_id, uint64_t min_term
 }
 
 WalFile::WalFile(const fs::path& path) : file_(::open(path.c_str(), O_RDONLY | O_CLOEXEC)) {}
+
+// mlock() reports a failure for pages beyond the file's end, but has locked those before them.
+void WalFile::pin(uint64_t offset) {
+  constexpr size_t kBytes = tuning::kEtcdPinnedLogBytes;
+  void* pages = ::mmap(nullptr, kBytes, PROT_READ, MAP_SHARED, file_.get(),
+                       static_cast<off_t>(offset - offset % kPageSize));
+  if (pages == MAP_FAILED) return;
+  ::mlock(pages, kBytes);
+  pinned_.reset(pages, [](void* former) { ::munmap(former, kBytes); });
+}
 
 uint64_t WalFile::length(uint64_t offset) const {
   uint64_t word = 0;

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <set>
 
 #include "base/units.h"
@@ -101,12 +102,16 @@ class WalFile {
   bool has_failed() const { return has_failed_; }
   // A failure is ignored: see WalFollower::counter().
   void sync() const { ::fdatasync(file_.get()); }
+  // Keeps the pages from there on in memory, in place of those of the last call. To append to a
+  // page that has left the cache, the kernel reads it, and it would write a misread back.
+  void pin(uint64_t offset);
 
  private:
   uint64_t length(uint64_t offset) const;
 
   Fd file_;
   mutable bool has_failed_ = false;
+  std::shared_ptr<void> pinned_;
 };
 
 }  // namespace tierswap

@@ -28,6 +28,8 @@ class WalFollower {
   // unless the disk fails. The counter then moves on all the same: a marker that is ahead of its
   // disk only makes the member catch up, but one that is behind could confirm an old disk.
   std::optional<CommitCounter> counter();
+  // Pins the end that counter() has found; see WalFile::pin().
+  void pin_end() { file_.pin(file_.next(last_record_)); }
   // For when etcd has stopped: the counter as a final marker, whose nonce is a checksum of the log.
   // Empty unless this is known to be the log's end.
   std::optional<CommitCounter> final_marker();

@@ -70,12 +70,13 @@ asio::awaitable<bool> RaftGate::may_send_database() {
 Task<> RaftGate::check_database() {
   const Time began = loop_.now();
   const Result<Bytes> database = co_await fetch_database(self_);
-  auto checking = std::async(std::launch::async, [&]() -> std::string {
+  // At a limit on threads, the check runs on this one.
+  auto checking = std::async(std::launch::async | std::launch::deferred, [&]() -> std::string {
     if (!database) return database.error().message;
     const CheckedDisk disk = check_disk(member_, *database);
     return disk.is_usable() ? "" : disk.problem;
   });
-  while (checking.wait_for(0s) != std::future_status::ready)
+  while (checking.wait_for(0s) == std::future_status::timeout)
     co_await loop_.sleep(tuning::kEtcdGatePollInterval);
   const std::string earlier = std::exchange(last_problem_, checking.get());
   if (last_problem_.empty()) {

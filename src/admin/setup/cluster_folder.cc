@@ -37,6 +37,8 @@ Result<> write_admin(const ClusterFolder& folder, AdminConfig admin) {
 
 Result<Fd> lock_folder(const fs::path& path) {
   Fd folder(::open((path / ".").c_str(), O_RDONLY | O_CLOEXEC));
+  if (folder && ::flock(folder.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
+    fmt::print(stderr, "Waiting for another command that changes {}.\n", path.string());
   if (!folder || ::flock(folder.get(), LOCK_EX) != 0)
     return fail_errno("cannot lock " + path.string());
   return folder;

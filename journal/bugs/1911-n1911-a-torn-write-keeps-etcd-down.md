@@ -22,7 +22,9 @@ A hole counts as lost data only if something shows that it was synced: the datab
 
 ## Test
 
-`torn_write_test` has each row, and a hole without a reboot. Its four tests with a reboot fail without the fix. The tester's script passes.
+`torn_write_test` has each row, and a hole without a reboot. Its four tests with a reboot fail without the fix.
+
+The tester's script passed in six runs of seven, with all members back in 16 to 32 s, and once with `--one`. In the other run, at a load of about 200 on 32 cores, a quorum began its era, but ETCD_DOWN had not cleared after the script's 60 s. That run's logs were not kept, so its cause is unknown.
 
 ## Cost
 

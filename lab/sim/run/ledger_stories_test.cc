@@ -151,7 +151,12 @@ class RandomStory : public Story {
   }
 
   CausesForOrders causes_for_orders() const {
-    const bool has_lost_two = harmed_.size() + drained_ >= 2;
+    // A drain may also end after drain() has given up waiting for it.
+    const size_t drained_late = std::ranges::count_if(pool, [this](const PoolActor& node) {
+      return !node.is_gone && !harmed_.contains(node.id) && node.daemon &&
+             node.daemon->status().state() == pb::PoolMember::LEFT;
+    });
+    const bool has_lost_two = harmed_.size() + drained_ + drained_late >= 2;
     return {.etcd_was_restored = world.etcd.restores > 0,
             .etcd_may_be_old =
                 !is_disk_current_ && (world.etcd.is_external || world.etcd.cold_starts > 0),

@@ -136,3 +136,6 @@ def upgrade(c, rng: Random) -> None:
         if until(lambda: guest.record["steps"] > steps, 3):
             c.cluster.reached("guests that outlived an upgrade")
     expect_no_way_back(c, rng.choice(c.cluster.all("host", "pool")))
+    for host in c.cluster.all("host"):  # `late-write` changes this setting, which 0.1.0 lacks.
+        if "nvm_device" not in (text := host.config.read_text()):
+            host.config.write_text('nvm_device = ""\n' + text)

@@ -29,3 +29,30 @@ Three of the review's histories still pass. The audit does not check that a writ
 | `late-write` | 473 reads failed although no copy was destroyed, and a paged guest hung (X6) |
 | `refused-reload` | The serving daemon was killed, in both of two runs (X7, and the taken port) |
 | `misreads` | Starts refused their disks as damaged |
+| `damaged-member` | The member ended at its start, 14 times |
+| A cut, with the new check of the lease | Connected clients were answered without one (X23) |
+| `troubled-recovery` | **Nothing** in five runs, although three aimed at X15 |
+| `stalled-drive` | Not shown: it was on offer in only one run |
+
+## The runs on 0.3.0
+
+The machine's load was 100 to 300, on 32 cores. No run lost a page or gave a stale one.
+
+All 115 scenarios of the audit were played on df3d5f5a. 109 passed, and `uneven_hosts` showed N942. The other five failed because of changes since 0.2.0:
+
+| Scenario | Cause |
+|---|---|
+| `everything_goes_back` | A member that joins begins a needless era, and an order lapses (N1880) |
+| `recovery_through_damage` | [N1881](bugs/1881-n1881-misread-record-logs-need-an-order.md) |
+| `corrupt_host` | Wrong bytes are now tried for 2 s, and the sweep waited for each batch of 32 reads |
+| `old_pool_disk_after_reboot`, `newest_catalog_is_away` | etcd's disks were copied one after another, and the members now notice such a restore |
+
+The last four passed once their scenarios were mended.
+
+Of the campaign's 24 scenes, one failed: a read was given up after 2 ms (N1884). About 30 fresh seeds were played, on three builds. Three of them failed, all by mistakes in the new faults.
+
+## Wrong guesses
+
+- `damaged-member` first killed its member. A killed member copies a peer's disk anyway, so 21 damaged disks did 0.2.0 no harm.
+- A count of pool pages could not notice a loss in a VM that had freed most of its pages, since the free ones passed for local.
+- `many_disks` timed out, and the new retries of pool reads were blamed. It was [K81](bugs/1381-k81-the-audit-starves-on-busy-cores.md).

@@ -19,3 +19,5 @@ Open. None was tried. A node could keep a ring that it cannot read, and take its
 ## Test
 
 The audit's `recovery_through_damaged_record_logs` damages only the rings, and is expected to fail. It then gives `trust-catalog`, which must bring back every pool page. `recovery_through_damage` leaves the rings alone again.
+
+`UnusedBlockOfARecordLog.CostsNoOrderBesideOneLostWitness` is expected to fail too: one bad block that held no batch, beside one lost witness, makes a rebooted host wait for `trust-disk`. Random seeds meet that wait now and then. Their operator logs "bug N1881" and gives the order (`lab/sim/run/restore_orders.cc`). That code goes with the fix.

@@ -43,6 +43,8 @@ bool agree(const std::string& one, const std::string& other) {
 AnswerCheck::AnswerCheck(LinuxLoop& loop, EtcdPeer self, std::vector<EtcdPeer> others)
     : loop_(loop), members_(std::move(others)) {
   members_.push_back(std::move(self));
+  for (EtcdPeer& member : members_)
+    member.etcd().keep_open_up_to(tuning::kProxyMaxAnswersPerCaller);
 }
 
 asio::awaitable<bool> AnswerCheck::confirms(const ProxyRules::Request& request,

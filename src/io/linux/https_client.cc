@@ -33,6 +33,7 @@ struct Server {
   std::shared_ptr<TlsKeys> keys;
   std::optional<std::chrono::sys_seconds> certificate_expiry;
   std::vector<std::unique_ptr<Stream>> idle{};
+  size_t max_idle = tuning::kMaxIdleHttpsConnections;
   std::shared_ptr<NameLookup> lookup{};
 };
 
@@ -132,8 +133,7 @@ asio::awaitable<HttpAnswer> converse(std::shared_ptr<Server> server,
     if (sink && !exchange->given_up) sink(std::exchange(parser.get().body(), {}));
   }
 
-  if (parser.keep_alive() && !exchange->given_up &&
-      server->idle.size() < tuning::kMaxIdleHttpsConnections) {
+  if (parser.keep_alive() && !exchange->given_up && server->idle.size() < server->max_idle) {
     server->idle.push_back(std::move(exchange->stream));
   }
   co_return HttpAnswer{true, parser.get().result_int(), std::move(parser.get().body())};
@@ -151,6 +151,8 @@ class BeastClient final : public HttpsClient {
  public:
   BeastClient(LinuxLoop& loop, std::shared_ptr<Server> server)
       : loop_(loop), server_(std::move(server)) {}
+
+  void keep_open_up_to(size_t idle_connections) override { server_->max_idle = idle_connections; }
 
   Future<HttpAnswer> request(const std::string& method, std::string path, std::string json,
                              Duration timeout) override {

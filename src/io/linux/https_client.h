@@ -25,6 +25,9 @@ class HttpsClient {
                                                    const TlsFiles& files, std::string node = {});
   virtual ~HttpsClient() = default;
 
+  // For a caller that always has many requests under way.
+  virtual void keep_open_up_to(size_t idle_connections) = 0;
+
   // Of the server's certificate, as of the last request that reached it.
   virtual std::optional<std::chrono::sys_seconds> certificate_expiry() const = 0;
 

@@ -113,9 +113,8 @@ constexpr Duration kEtcdReadTimeout = 1s;
 // For listing a prefix, which may be large, for a change, which waits for a quorum's sync, and for
 // a read from the only member, since there is no next one to try.
 constexpr Duration kEtcdSlowCallTimeout = 3s;
-// Connections to one server that are kept open. An etcd member has many requests to another at
-// once.
-constexpr size_t kMaxIdleHttpsConnections = 16;
+// Connections to one server that are kept open. More would save handshakes only in bursts.
+constexpr size_t kMaxIdleHttpsConnections = 2;
 
 // How much of a long HTTPS answer is read at a time: one TLS record. Beast's default is 512 bytes.
 constexpr size_t kHttpsReadBytes = 16 * kKiB;

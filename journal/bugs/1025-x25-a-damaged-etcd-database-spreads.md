@@ -14,7 +14,7 @@ bbolt has no checksums on its data, and nothing else checked it.
 
 A member keeps a checksum of its keys, and checks what is newer than that against its log; see [entry 1570](../1570-checking-an-etcd-database.md). It does so at each start, on each copy before it installs it, and periodically while it runs. A running member also compares its keys with the others', and stops if a majority agrees against it. A copy from a quorum is compared in the same way.
 
-Between two checks, the proxy answers a host or pool node only once a second member holds the same under those keys. For a swap it compares what the swap has left. It asks one more member every 100 ms, so a silent one costs that once.
+Between two checks, the proxy answers a host or pool node only once a second member holds the same under those keys. For a swap it compares what the swap has left. A silent member is passed over after 100 ms.
 
 ## Test
 
@@ -22,13 +22,15 @@ Between two checks, the proxy answers a host or pool node only once a second mem
 
 ## Cost
 
-See [entry 1570](../1570-checking-an-etcd-database.md) for the figures. Each read of a node costs etcd one more read and a round trip between members, and each swap two. Keys that change meanwhile cost two more. A node needs two members' client ports to reach each other, besides their peer ports. If the only two running members differ and neither can fault its own disk, the third waits.
+See [entry 1570](../1570-checking-an-etcd-database.md) for the figures. Each read of a node costs etcd one more read and a round trip between members, and each swap two. Keys that change meanwhile cost two more. With 200 emulated hosts at four reads a second each, three members took 1.5 cores where 0.2.0's took 1.05, and answered a tenth fewer reads (processes, one run side by side, on a busy machine). A node needs two members' client ports to reach each other, besides their peer ports. If the only two running members differ and neither can fault its own disk, the third waits.
 
 ## What failed
 
 The first version took a database that was older than its checksum for usable. The test of every byte found a bit that hid all buckets and passed that way. Now only a bad meta page excuses an older database.
 
 The second member was first asked only at the answer's revision. An independent tester (a model) made one member fail a swap by a passing misread. It stayed a revision behind, where its old value was right. Now the other's newest value counts, and if that differs, this member must have it too; see `Scrub.test_nor_does_one_that_has_missed_a_swap_by_a_passing_misread`.
+
+The same tester overloaded etcd with those 200 hosts: beside a paused member, 12 to 69% of reads failed. Only 16 connections between members stayed open, so most confirmations paid for a handshake, and every slow one was sent to the next member too. Now 1,024 stay open, and only a member that confirms nothing is passed over. No read then failed from 4 s after the pause on. That has no test, since it shows only as speed.
 
 ## Open
 

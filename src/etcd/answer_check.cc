@@ -41,10 +41,10 @@ bool agree(const std::string& one, const std::string& other) {
 }  // namespace
 
 AnswerCheck::AnswerCheck(LinuxLoop& loop, EtcdPeer self, std::vector<EtcdPeer> others)
-    : loop_(loop), members_(std::move(others)) {
+    : loop_(loop), members_(std::move(others)), answers_(members_.size() + 1) {
   members_.push_back(std::move(self));
   for (EtcdPeer& member : members_)
-    member.etcd().keep_open_up_to(tuning::kProxyMaxAnswersPerCaller);
+    member.etcd().keep_open_up_to(tuning::kEtcdMaxIdleConfirmationConnections);
 }
 
 asio::awaitable<bool> AnswerCheck::confirms(const ProxyRules::Request& request,
@@ -65,8 +65,14 @@ Task<bool> AnswerCheck::check(const ProxyRules::Request& request, std::string an
   Scope asking;
   const size_t first = preferred_;
   for (size_t asked = 0; asked < members_.size() && !poll.is_confirmed; ++asked) {
-    asking.spawn(ask((first + asked) % members_.size(), poll));
-    co_await poll.answered.wait_for(tuning::kEtcdConfirmationHedgeDelay);
+    const size_t member = (first + asked) % members_.size();
+    asking.spawn(ask(member, poll));
+    // One that answers other polls is only busy, and asking the next would add to etcd's load.
+    uint64_t answers = 0;
+    do {
+      answers = answers_[member];
+      co_await poll.answered.wait_for(tuning::kEtcdConfirmationHedgeDelay);
+    } while (!poll.is_confirmed && asking.size() > 0 && answers_[member] > answers);
   }
   while (!poll.is_confirmed && asking.size() > 0) co_await poll.answered.wait();
   co_return poll.is_confirmed;
@@ -74,6 +80,7 @@ Task<bool> AnswerCheck::check(const ProxyRules::Request& request, std::string an
 
 Task<> AnswerCheck::ask(size_t member, Poll& poll) {
   const bool agrees = co_await vouches(members_[member], poll.keys, poll.own);
+  answers_[member] += agrees;
   if (agrees) preferred_ = member;
   poll.is_confirmed |= agrees;
   poll.answered.notify();

@@ -34,6 +34,7 @@ class AnswerCheck {
 
   LinuxLoop& loop_;
   std::vector<EtcdPeer> members_;  // This one is the last.
+  std::vector<uint64_t> answers_;  // That each has confirmed.
   size_t preferred_ = 0;           // The one that vouched last.
   Scope tasks_;
 };

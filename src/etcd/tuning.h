@@ -84,8 +84,10 @@ constexpr Duration kEtcdAlarmInterval = 1s;
 // A member answers nobody while it rewrites its database, so the pause between two doubles to this.
 constexpr Duration kEtcdMaxRewritePause = 300s;
 
-// After this long, one more member is asked to confirm an answer. A node waits a second for it.
+// Once a member has confirmed no answer for this long, the next is asked. A node waits a second.
 constexpr Duration kEtcdConfirmationHedgeDelay = 100ms;
+// etcd answers reads in batches, with one of each node at most. Each beyond this costs a handshake.
+constexpr size_t kEtcdMaxIdleConfirmationConnections = 1024;
 
 // What one host or pool node may ask of one member. Each request costs its caller time, and waits
 // once that caller has spent more than has passed, beyond a burst. That allows 1,000 requests, 400

@@ -107,6 +107,7 @@
 #define START_STAYS_IN_ITS_ERA 38
 #define ROLL_CALL_NAMES_THE_BOOT 39
 #define LEASE_NAMES_THE_BOOT 40
+#define OLD_DISK_KEEPS_A_GUESTS_PAGES 41
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -186,7 +187,7 @@ byte late_epoch; Set late_set; Head late_head; byte late_dropped; bit late_era;
 byte dead, last_version, guest_version, earlier_versions[2];
 bit may_be_lost = !IN_POOL; bit had_other_disk, only_etcd_knew;
 byte writes, moves, starts, proposals, copies, unnoticed;
-hidden byte i; hidden byte is_old;
+hidden byte i; hidden byte is_old; hidden byte kept; hidden byte is_kept_later;
 
 #define COUNTED(set, nodes_) SIZE(set.nodes & (nodes_) & \
   (HAS(RECEIPT_NAMES_THE_BOOT) -> ~(set.boots ^ me.boots) : ALL))
@@ -423,7 +424,10 @@ inline judge(is_cut_short) {
      if
      :: is_old ->
         assert(had_other_disk);
-        CLEAR_DISK(disk); disk.version = LOST; disk.is_recovered = 1;
+        kept = (MEMORY_GUEST && disk.head.number != 0 && !disk.in_pool -> disk.version : LOST);
+        is_kept_later = kept != LOST && kept > slot && HAS(OLD_DISK_KEEPS_A_GUESTS_PAGES);
+        CLEAR_DISK(disk); disk.is_recovered = 1;
+        disk.version = (HAS(OLD_DISK_KEEPS_A_GUESTS_PAGES) -> kept : LOST);
         disk.head.change = me.top.change; disk.head.is_open_ended = me.top.is_open_ended;
         if
         :: HAS_LOST_A_MAJORITY && HAS(BLIND_RECOVERY_NAMES_NO_CHANGE) ->
@@ -431,11 +435,12 @@ inline judge(is_cut_short) {
         :: else
         fi;
         if
-        :: IS_RECOVERABLE ->
+        :: IS_RECOVERABLE && !is_kept_later ->
            take_pool_copy();
            assert(NEVER != A_RECOVERY_FROM_A_NEW_SET || me.set.nodes == FIRST_SET || left == 0)
         :: else -> assert(may_be_lost)
-        fi
+        fi;
+        assert(kept != guest_version || disk.version == kept)
      :: else ->
         assert(NEVER != A_DISK_THAT_COMES_BACK || !HAS_LATER_WRITES);
         if

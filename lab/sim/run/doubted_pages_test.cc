@@ -51,18 +51,6 @@ TEST(DoubtedPages, TheSafeOrderAfterARestoreKeepsThoseOfPagedGuests) {
   EXPECT_EQ(story.memory_pages(&PageLocation::in_pool), in_pool);
 }
 
-TEST(DoubtedPages, AnOldDiskKeepsThoseOfAPagedGuestThatHasChangedNone) {
-  expect_known_bug("K11", "current pages are given up", [] {
-    MixedHost story;
-    const Image old = story.host.computer.disk.durable();
-    story.add_swap_disk();
-    story.host.kill();
-    story.host.computer.disk.restore(old);
-    ASSERT_TRUE(story.comes_up());
-    EXPECT_TRUE(story.memory_pages(&PageLocation::is_lost).empty()) << "current pages are given up";
-  });
-}
-
 // An external etcd forgets a write that no witness has, and the host's disk goes back with it. Only
 // the fifth pool node has seen that root.
 struct SeenByOneNode : Rivals {

@@ -26,9 +26,9 @@ class PageVersions : public testing::Test, protected PagingHost {
     }
   };
 
-  PageVersions()
-      : PagingHost({.dram_bytes = 128 * kKiB, .pool_nvm_bytes = 8 * kMiB, .policy = "heat"}, 1,
-                   kPages, kPages, {.fullness = 0}) {
+  explicit PageVersions(uint64_t pool_nvm_bytes = 8 * kMiB)
+      : PagingHost({.dram_bytes = 128 * kKiB, .pool_nvm_bytes = pool_nvm_bytes, .policy = "heat"},
+                   1, kPages, kPages, {.fullness = 0}) {
     cluster.end_fault_free_period();
     backend().space.record_as_memory();
     attach();
@@ -361,6 +361,142 @@ TEST_F(PageVersions, TwoCopiesOfADiskGiveTheirNextGuestsDifferentMarks) {
   put_disk_back(std::move(copy));
   ASSERT_FALSE(backend().space.has_lost_a_disk()) << "the copy should pass for current";
   EXPECT_NE(next_mark(), first);
+}
+
+class GuestOnAnOldDisk : public PageVersions {
+ protected:
+  GuestOnAnOldDisk() : PageVersions(/*pool_nvm_bytes=*/24 * kMiB) {}
+
+  // A change follows, by which the ledger knows the copy to be old.
+  Image copy_disk(uint64_t quota_pages = kPages) {
+    Image old = host.computer().disk.durable();
+    EXPECT_TRUE(world.run(host.shard().set_quota("0", quota_pages * kPageSize)));
+    return old;
+  }
+  std::map<PageNo, Version> absent_local_pages() {
+    std::map<PageNo, Version> pages;
+    for (PageNo page = 0; page < kPages; ++page) {
+      if (memory_->is_saved(page) && location_of(page).is_local())
+        pages[page] = memory_->noted_version(page);
+    }
+    EXPECT_GT(pages.size(), 16);
+    return pages;
+  }
+  void expect_every_page() {
+    const Reads reads = read_absent_pages();
+    EXPECT_EQ(reads.wrong + reads.other_versions + reads.missing, 0) << reads.text();
+  }
+};
+
+TEST_F(GuestOnAnOldDisk, KeepsEveryPageIfItHasChangedNone) {
+  put_disk_back(copy_disk());
+  ASSERT_TRUE(backend().space.has_lost_a_disk());
+  expect_every_page();
+}
+
+TEST_F(GuestOnAnOldDisk, KeepsThemThroughAPowerCutAfterEachCommitOfTheRecovery) {
+  const Image old = copy_disk();
+  const std::map<PageNo, Version> local = absent_local_pages();
+  pager_.reset();
+  const auto counter = [this] { return host.computer().rollback_marker.counter; };
+  for (int commits = 1, has_served = 0; !has_served; ++commits) {
+    host.lose_power();
+    host.computer().disk.restore(old);
+    cluster.note_lost_disk(host);
+    host.start();
+    for (int i = 0; i < commits; ++i)
+      world.run_until([&, before = counter()] { return counter() != before || host.serving(); });
+    has_served = host.serving();
+    host.lose_power();
+    put_disk_back(host.computer().disk.durable());
+    for (const auto& [page, version] : local) ASSERT_EQ(backend().cache.version_of(page), version);
+  }
+  expect_every_page();
+}
+
+TEST_F(GuestOnAnOldDisk, KeepsOneWhoseDeadCopyThePoolStillLists) {
+  constexpr PageNo kChanged = 0;
+  world.run_for(6s);
+  ASSERT_TRUE(location_of(kChanged).in_pool());
+  world.run(memory_->access(kChanged, {}));
+  write(kChanged);
+  cut_host_off();
+  host.computer().etcd.cut_off = false;
+  evict_by_reading_local_pages(kChanged);
+  world.run_for(1s);
+  ASSERT_TRUE(absent_local_pages().contains(kChanged));
+  put_disk_back(copy_disk());
+  expect_every_page();
+}
+
+TEST_F(GuestOnAnOldDisk, LosesOnlyThePagesThatItHasChanged) {
+  const std::map<PageNo, Version> before = absent_local_pages();
+  const Image old = copy_disk();
+  const PageNo changed = before.begin()->first;
+  write(changed);
+  evict_by_reading_local_pages(changed);
+  world.run_for(6s);
+  const auto later = std::ranges::count_if(absent_local_pages(), [&](const auto& page) {
+    return std::ranges::count(before, page) == 0;
+  });
+  put_disk_back(old);
+  const Reads reads = read_absent_pages();
+  EXPECT_EQ(reads.wrong, 0) << reads.text();
+  EXPECT_GT(reads.other_versions, 0) << reads.text();
+  EXPECT_LE(reads.other_versions + reads.missing, later) << reads.text();
+}
+
+TEST_F(GuestOnAnOldDisk, StaysWithinItsPresentQuota) {
+  constexpr uint64_t kQuotaPages = 16;
+  const Image old = host.computer().disk.durable();
+  world.run(memory_->free({0, kPages}));
+  world.run_for(6s);
+  copy_disk(kQuotaPages);
+  put_disk_back(old);
+  put_disk_back(host.computer().disk.durable());
+  EXPECT_EQ(backend().space.spec().quota_bytes(), kQuotaPages * kPageSize);
+  EXPECT_EQ(backend().space.used_pages(), kQuotaPages);
+}
+
+// The hypervisor has a claim of its own, and names the versions of its predecessor's pages.
+TEST_F(GuestOnAnOldDisk, GetsNoPageOfTheGuestBeforeIt) {
+  const Image old = copy_disk();
+  const std::shared_ptr<Memory> predecessor = memory_;
+  for (const PageNo written : {kResidentPages + 8, kPages}) {
+    pager_.reset();
+    memory_ = new_memory();
+    attach();
+    for (PageNo page = 0; page < written; ++page) write(page);
+    world.run_for(6s);
+    const GuestClaim own = memory_->noted_claim();
+    const size_t in_pool = absent_pool_pages().size();
+    ASSERT_EQ(in_pool > 0, written == kPages);
+    put_disk_back(old);
+    EXPECT_EQ(absent_pool_pages().size(), in_pool);
+    (memory_ = predecessor)->note_claim(own);
+    const Reads reads = read_absent_pages();
+    EXPECT_EQ(reads.right + reads.wrong, 0) << reads.text();
+    EXPECT_EQ(memory_->noted_claim().guest, own.guest) << "its own disk would refuse it now";
+  }
+}
+
+TEST_F(GuestOnAnOldDisk, LeavesRoomToIndexThePoolPagesOfALaterVm) {
+  constexpr uint32_t kLaterPages = 4000;
+  const Image old = host.computer().disk.durable();
+  world.run(memory_->free({0, kPages}));
+  cluster.order_vm(host, kLaterPages, Activity::rest, "later");
+  heal();
+  fill();
+  const auto pool_pages = [&, later = host.tenants.at("later").model.id()] {
+    return std::ranges::count_if(std::views::iota(PageNo{0}, kLaterPages), [&](PageNo page) {
+      return host.shard().location_of(later, page).in_pool();
+    });
+  };
+  const auto before = pool_pages();
+  ASSERT_GT(before, kLaterPages / 2);
+  put_disk_back(old);
+  EXPECT_GE(pool_pages(), before);
+  EXPECT_GT(backend().space.used_pages(), 0);
 }
 
 }  // namespace

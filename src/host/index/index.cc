@@ -115,10 +115,7 @@ void Index::apply(ByteView encoded) {
   ensure(pb::HostChange::GetReflection()->GetUnknownFields(change).empty(),
          "the journal holds only changes that this format knows");
   checkpoint_bytes_.reset();
-  if (change.forget_pages()) {
-    while (!vms_.empty()) remove_vm(vms_.begin()->first);
-    segments_.clear();
-  }
+  if (change.forget_pages()) forget_pages(change);
   if (change.has_start_state()) start_state_ = change.start_state();
   if (!change.secret_check().empty()) secret_check_ = change.secret_check();
   if (change.has_members()) members_ = change.members();
@@ -177,6 +174,24 @@ void Index::remove_vm(VmId id) {
   vm->table.for_each([&](PageNo page, PageEntry) { set_page(*vm, page, {}); });
   if (loader_) loader_->remove_vm(id);
   vms_.erase(id);
+}
+
+void Index::forget_pages(const pb::HostChange& change) {
+  for (auto next = vms_.begin(); next != vms_.end();) {
+    VmState& vm = (next++)->second;
+    const bool is_kept = std::ranges::count(change.vms_kept(), vm.spec.id()) > 0;
+    is_kept ? keep_only_local_pages(vm) : remove_vm(vm.id());
+  }
+  segments_.clear();
+}
+
+void Index::keep_only_local_pages(VmState& vm) {
+  vm.table.for_each([&](PageNo page, PageEntry entry) {
+    entry.location.is_local() ? drop_fallbacks({vm.id(), page}) : set_page(vm, page, {});
+  });
+  vm.table.lose_the_rest();
+  vm.departing.clear();
+  if (loader_) loader_->keep_only_local_pages(vm.id());
 }
 
 void Index::apply_pages(const pb::HostChange& change) {

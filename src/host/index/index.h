@@ -108,6 +108,8 @@ class Index final : public Journaled {
   void count_as_cached(VmState& vm, PageLocation location, int sign);
   void add_vm(const pb::HostChange::VmAdded& added);
   void remove_vm(VmId id);
+  void forget_pages(const pb::HostChange& change);
+  void keep_only_local_pages(VmState& vm);
   void adopt(VmState& vm, LoadedVm loaded);
   void apply_pages(const pb::HostChange& change);
   void apply_departures(const pb::HostChange& change);

@@ -45,8 +45,8 @@ void PageTable::replace(SparseGroup<T>& values, SparseGroup<T> replacement) {
 
 void PageTable::set(PageNo page, PageEntry entry) {
   const uint32_t slot = page % kGroupSlots;
-  if (entry.location.is_zero()) {
-    mark_freed({page, 1});
+  if (entry.location.is_zero()) mark_freed({page, 1});
+  if (entry.location.is_zero() || (entry.location == untouched_ && !was_freed(page))) {
     if (!has_entry(page)) return;
     SparseGroup<PageEntry>& entries = find_group(page)->entries;
     replace(entries, entries.without(slot));
@@ -59,11 +59,17 @@ void PageTable::set(PageNo page, PageEntry entry) {
   *present = entry;
 }
 
+void PageTable::lose_the_rest() {
+  untouched_ = PageLocation::lost();
+  freed_.clear();
+}
+
 void PageTable::set_all(std::span<const PageNo> pages, std::span<const PageEntry> entries) {
   for (size_t first = 0, end = 1; first < pages.size(); first = end++) {
     while (end < pages.size() && pages[end] / kGroupSlots == pages[first] / kGroupSlots) ++end;
-    if (end - first == 1) {
-      set(pages[first], entries[first]);
+    const auto is_lost = [](const PageEntry& entry) { return entry.location.is_lost(); };
+    if (end - first == 1 || std::ranges::any_of(entries.subspan(first, end - first), is_lost)) {
+      for (size_t i = first; i < end; ++i) set(pages[i], entries[i]);
     } else {
       set_in_one_group(pages.subspan(first, end - first), entries.subspan(first, end - first));
     }

@@ -57,6 +57,8 @@ class PageTable {
   void set(PageNo page, PageEntry entry);
   // As set() for each in turn, but quicker where neighbours follow each other.
   void set_all(std::span<const PageNo> pages, std::span<const PageEntry> entries);
+  // From now on each page without an entry is lost, also one that was freed.
+  void lose_the_rest();
   uint64_t entry_count() const { return entry_count_; }
 
   // From now on these pages read as zeros while they have no entry.

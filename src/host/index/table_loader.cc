@@ -55,6 +55,14 @@ void clear(LoadedVm& vm, PageRange pages) {
   vm.table.mark_freed(pages);
 }
 
+void keep_only_local_pages(LoadedVm& vm) {
+  vm.table.for_each([&](PageNo page, PageEntry entry) {
+    if (!entry.location.is_local()) vm.table.set(page, {});
+  });
+  vm.table.lose_the_rest();
+  vm.fallbacks.clear();
+}
+
 void apply(LoadedVm& vm, const Bytes& encoded) {
   pb::HostChange change;
   ensure(change.ParseFromString(encoded), "a journal entry with a good checksum parses");
@@ -62,6 +70,7 @@ void apply(LoadedVm& vm, const Bytes& encoded) {
   for (const auto& fallback : change.fallbacks()) keep_fallback(vm, fallback);
   if (change.has_cleared()) clear(vm, {change.cleared().first(), change.cleared().count()});
   if (change.has_freed()) vm.table.mark_freed(change.freed().first(), change.freed().mask());
+  if (change.forget_pages()) keep_only_local_pages(vm);
 }
 
 // Several VMs are counted at once, and a segment may hold pages of each.
@@ -89,6 +98,12 @@ void count(LoadedVm& vm, SegmentUses& segments, const SlotSummer& summer) {
 void TableLoader::add_vm(const VmState& vm) {
   if (loads_.contains(vm.id())) return;
   loads_[vm.id()] = std::make_shared<Load>(LoadedVm{{vm.table.pages(), vm.table.untouched()}});
+}
+
+void TableLoader::keep_only_local_pages(VmId id) {
+  pb::HostChange change;
+  change.set_forget_pages(true);
+  queue(id, change.SerializeAsString(), false);
 }
 
 bool TableLoader::try_queue(ByteView encoded) {

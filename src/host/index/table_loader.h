@@ -30,6 +30,7 @@ class TableLoader {
 
   void add_vm(const VmState& vm);
   void remove_vm(VmId id) { loads_.erase(id); }
+  void keep_only_local_pages(VmId id);
   // Queues a change that does nothing but place pages, without parsing it. False for any other.
   bool try_queue(ByteView encoded);
   // Queues the parts of the change that concern pages.

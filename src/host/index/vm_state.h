@@ -35,6 +35,12 @@ struct VmState {
     static constexpr uint64_t kWholeId = uint64_t{1} << 63;
 
     uint32_t mark() const { return static_cast<uint32_t>(id); }  // Its records carry that.
+    // The counts between the disk's and the incarnation's base are those that an old disk would
+    // lack. Until a guest has attached after a recovery, the range that it learnt of stays in too.
+    Guest with_missed_swap_outs(uint64_t base) const {
+      if (swap_outs >= base) return *this;
+      return {id, swap_outs, missed_up_to != 0 ? missed_after : swap_outs, base};
+    }
 
     uint64_t id = 0;
     uint64_t swap_outs = 0;

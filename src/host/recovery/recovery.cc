@@ -23,10 +23,18 @@ uint64_t current_pages(const pb::Catalog::Segment& segment) {
   return pages;
 }
 
-std::string size_of_current(const auto& segments) {
+uint64_t count_current(const auto& segments) {
   uint64_t pages = 0;
   for (const pb::Catalog::Segment& segment : segments) pages += current_pages(segment);
-  return format_size(pages * kPageSize);
+  return pages;
+}
+
+std::string size_of_current(const auto& segments) {
+  return format_size(count_current(segments) * kPageSize);
+}
+
+bool is_removed(const pb::Manifest& manifest, const pb::VmSpec& vm) {
+  return vm.is_removed() || shows_removed(manifest, vm);
 }
 
 // What only etcd says of a VM must be what an admission could have written, under that name.
@@ -45,6 +53,12 @@ Task<Result<>> check_record(Registry registry, const pb::Manifest& manifest, con
 
 }  // namespace
 
+std::vector<pb::VmSpec> Inheritance::living_vms() const {
+  std::vector<pb::VmSpec> living = vms;
+  std::erase_if(living, [this](const pb::VmSpec& vm) { return is_removed(manifest, vm); });
+  return living;
+}
+
 std::string size_of_pages(const pb::Catalog& catalog) {
   return size_of_current(catalog.segments());
 }
@@ -58,7 +72,7 @@ Task<Result<std::vector<pb::VmSpec>>> find_vms(Registry registry, OwnerId owner,
   const size_t listed = vms->size();
   merge_vms(manifest, *vms);
   for (const pb::VmSpec& vm : std::span(*vms).first(listed)) {
-    if (vm.is_removed() || shows_removed(manifest, vm)) continue;
+    if (is_removed(manifest, vm)) continue;
     if (const auto valid = co_await check_record(registry, manifest, vm); !valid)
       co_return fail(valid);
   }
@@ -76,13 +90,15 @@ Task<Result<std::vector<pb::VmSpec>>> find_vms(Registry registry, OwnerId owner,
   co_return vms;
 }
 
-Recovery::Recovery(Machine machine, Inheritance inheritance, PoolLinks& links, Index& index,
-                   IndexWriter& index_writer, uint64_t& corrupt_reads, StartWait& wait)
+Recovery::Recovery(Machine machine, Inheritance inheritance, PoolLinks& links,
+                   const Journal& journal, Index& index, IndexWriter& index_writer,
+                   uint64_t& corrupt_reads, StartWait& wait)
     : loop_(machine.loop),
       heir_(std::move(inheritance)),
       nvm_bytes_(machine.nvm.size()),
       registry_(machine.etcd),
       links_(links),
+      journal_(journal),
       index_(index),
       index_writer_(index_writer),
       reader_(machine.loop, links, index.segments(), corrupt_reads),
@@ -98,7 +114,7 @@ Task<> Recovery::run() {
     if (spec.is_removed()) change.add_vms_being_removed(spec.id());
   }
   for (const pb::VmSpec& spec : heir_.vms) {
-    if (spec.is_removed() || shows_removed(heir_.manifest, spec)) {
+    if (is_removed(heir_.manifest, spec)) {
       removed_vms_.insert(VmId{spec.id()});
       if (std::ranges::count(change.vms_being_removed(), spec.id()) == 0)
         change.add_vms_being_removed(spec.id());  // So that the host goes on telling others of it.
@@ -111,6 +127,7 @@ Task<> Recovery::run() {
     co_await loop_.halt(fits.error().message);
   }
   co_await add_segments(catalog, std::move(change));
+  co_await kept_.make_journal_room(journal_, nvm_bytes_, count_current(catalog.segments()));
 
   wait_.set("the pool, to list its pages after losing its disk");
   co_await adopt_all({catalog.segments().begin(), catalog.segments().end()});
@@ -126,6 +143,10 @@ Task<> Recovery::learn_guests() {
   for (auto& [id, vm] : index_.vms()) {
     VmState::Guest guest{.swap_outs = index_writer_.swap_out_base()};
     if (vm.spec.is_memory()) guest.id = co_await read_guest_mark(vm);
+    // The old disk's pages may be those of an earlier guest.
+    if (vm.pool_pages > 0 && guest.id != vm.guest.mark()) co_await kept_.shrink(vm, 0);
+    if (vm.local_pages > 0)
+      guest = {vm.guest.mark(), guest.swap_outs, vm.guest.missed_after, vm.guest.missed_up_to};
     for (const auto& missed : heir_.manifest.missed()) {
       if (VmId{missed.vm()} != id) continue;
       guest.missed_after = missed.after();
@@ -229,7 +250,8 @@ bool Recovery::take_order_to_discard() {
 // The registry may hold a lower quota that never came into force, and that the VM has outgrown.
 Task<> Recovery::fit_quotas() {
   pb::HostChange change;
-  for (const auto& [id, vm] : index_.vms()) {
+  for (auto& [id, vm] : index_.vms()) {
+    co_await kept_.shrink(vm, vm.spec.quota_bytes() / kPageSize);
     if (vm.used_pages() * kPageSize <= vm.spec.quota_bytes()) continue;
     pb::VmSpec& spec = *change.add_quotas_changed() = vm.spec;
     spec.set_quota_bytes(vm.used_pages() * kPageSize);
@@ -323,7 +345,11 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
     const bool undoes_write = has_index_ && !has_moved && !own.location.is_lost() &&
                               vm->is_swap_disk() && !vm->is_being_removed && heir_.is_newest;
     if (undoes_write) on_undone_write_();
-    const bool is_found = own.location.is_lost() && (heir_.is_newest || heir_.is_discarded);
+    const bool outdates_kept_page =
+        !has_index_ && own.location.is_local() &&
+        (own.version == entry.version || !heir_.known_segments.contains(decode(listed.name())));
+    const bool is_found =
+        (own.location.is_lost() || outdates_kept_page) && (heir_.is_newest || heir_.is_discarded);
     if (has_moved ? own != entry : undoes_write || is_found)
       index_writer_.set_entry(*vm, ref.page, entry);
   }

@@ -1,11 +1,13 @@
 // Rebuilds the index of a shard that has lost its disk: its VMs from the registry and its manifest,
-// and their pages from the pool's newest catalog. Every other page of theirs is lost.
+// and their pages from the pool's newest catalog. An old disk also keeps its memory guests' local
+// pages (kept_pages.h). Every other page is lost.
 //
 // What a recovery does not adopt is deleted afterwards. So while the pool holds pages that it
 // cannot list, it waits, until an operator tells it to discard them.
 #pragma once
 
 #include "host/pool_client/summary.h"
+#include "host/recovery/kept_pages.h"
 #include "host/recovery/start_wait.h"
 
 namespace tierswap {
@@ -18,7 +20,10 @@ struct Inheritance {
   bool is_discarded = false;  // An operator has given up the pages that no guest checks.
   // Only for a recovery.
   pb::Manifest manifest;
-  std::vector<pb::VmSpec> vms;  // Removed ones included.
+  std::vector<pb::VmSpec> vms;      // Removed ones included.
+  std::set<Serial> known_segments;  // See find_known_segments().
+
+  std::vector<pb::VmSpec> living_vms() const;
 };
 
 Task<Result<std::vector<pb::VmSpec>>> find_vms(Registry registry, OwnerId owner,
@@ -28,10 +33,10 @@ std::string size_of_pages(const pb::Catalog& catalog);
 
 class Recovery {
  public:
-  Recovery(Machine machine, Inheritance inheritance, PoolLinks& links, Index& index,
-           IndexWriter& index_writer, uint64_t& corrupt_reads, StartWait& wait);
+  Recovery(Machine machine, Inheritance inheritance, PoolLinks& links, const Journal& journal,
+           Index& index, IndexWriter& index_writer, uint64_t& corrupt_reads, StartWait& wait);
 
-  // The index must be empty. What is adopted may be served only after it has been published.
+  // It follows forget_old_pages(). What is adopted may be served only after it has been published.
   Task<> run();
   // Instead of run(), for a disk that is current although the host has run on another since. Each
   // page that the pool's catalog lists in the same version takes that place. So does a swap disk's
@@ -62,8 +67,10 @@ class Recovery {
   uint64_t nvm_bytes_;
   Registry registry_;
   PoolLinks& links_;
+  const Journal& journal_;
   Index& index_;
   IndexWriter& index_writer_;
+  KeptPages kept_{index_, index_writer_};
   PoolReader reader_;
   StartWait& wait_;
   Duration call_timeout_;

@@ -341,6 +341,7 @@ Task<bool> Start::inherit(const Evidence& evidence, StartPlan& plan) {
   heir.is_newest = plan.verdict.doubt == Doubt::none;
   if (plan.verdict.action != Action::recover) co_return true;
 
+  heir.known_segments = find_known_segments(index_, heir.catalog);
   Serial number;
   for (const auto& [node, sealed] : survey_.manifests()) {
     auto manifest = open_manifest(owner_.secret, owner_.id, sealed);

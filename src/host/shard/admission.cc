@@ -33,17 +33,13 @@ std::unexpected<Error> no_such_vm(const std::string& name) {
   return fail(Code::not_found, fmt::format("no VM is named '{}'", name));
 }
 
-// The counts between the disk's and this incarnation's are those that an old disk would lack. Until
-// a guest has attached after a recovery, the range that the recovery learnt of stays in too.
 void note_missed_swap_outs(const VmState& vm, uint64_t swap_out_base, pb::Manifest& manifest) {
-  const VmState::Guest& guest = vm.guest;
-  const bool has_new_range = guest.swap_outs < swap_out_base;
-  const bool has_old_range = guest.missed_up_to != 0;
-  if (!vm.spec.is_memory() || vm.used_pages() == 0 || (!has_new_range && !has_old_range)) return;
+  const VmState::Guest guest = vm.guest.with_missed_swap_outs(swap_out_base);
+  if (!vm.spec.is_memory() || vm.used_pages() == 0 || guest.missed_up_to == 0) return;
   pb::Manifest::MissedSwapOuts& missed = *manifest.add_missed();
   missed.set_vm(vm.spec.id());
-  missed.set_after(has_old_range ? guest.missed_after : guest.swap_outs);
-  missed.set_up_to(has_new_range ? swap_out_base : guest.missed_up_to);
+  missed.set_after(guest.missed_after);
+  missed.set_up_to(guest.missed_up_to);
 }
 
 }  // namespace

@@ -141,7 +141,7 @@ Task<> Shard::Parts::begin_epoch(const StartPlan& plan) {
     start_state.set_recovering(recovers);
     start_state.set_is_mixed(verdict.is_mixed);
     start_state.set_is_overtaken(verdict.action == Action::catch_up);
-    change.set_forget_pages(recovers);
+    if (recovers) forget_old_pages(index, index_writer, plan.inheritance.living_vms(), change);
     if (owner.has_pool) *change.mutable_members() = plan.members;
     // It chooses its witnesses afresh.
     *change.mutable_witness_sets()->mutable_current()->mutable_number() = encode(plan.witness_set);
@@ -192,8 +192,8 @@ Task<> Shard::Parts::finish_start() {
 Task<bool> Shard::Parts::take_over_pages(const StartPlan& plan) {
   const Action action = plan.verdict.action;
   if (action != Action::recover && action != Action::catch_up) co_return false;
-  Recovery recovery(machine, plan.inheritance, *links, index, index_writer, stats.corrupt_reads,
-                    wait);
+  Recovery recovery(machine, plan.inheritance, *links, journal, index, index_writer,
+                    stats.corrupt_reads, wait);
   if (action == Action::recover) {
     co_await recovery.run();
   } else {

@@ -158,6 +158,7 @@ SealedPage Vm::seal(PageNo page, PackedPage contents, uint32_t salt) {
 // copies have been freed, or its swap-cache copies dropped, and is refused only if that lasts.
 Task<Result<size_t>> Vm::swap_out(std::span<const SealedPage> pages, Time deadline) {
   const Time start = loop_.now();
+  while (later_guest_) co_await guest_accepted_.wait();
   Result<size_t> stored;
   for (Retry retry(loop_, tuning::kQuotaRetry);;) {
     stored = co_await writer_.store(state_, pages, deadline);
@@ -354,6 +355,8 @@ void Vm::record_holder_user(std::optional<uint32_t> user) {
 // A new guest also waits until the pool's catalog lists no dead page of the last one. A recovery
 // would otherwise give the VM back to that guest.
 bool Vm::accept_guest(GuestClaim noted) {
+  if (later_guest_)
+    return noted.guest == later_guest_->guest && noted.signature == later_guest_->signature;
   const VmState::Guest known = state_.pending_guest;
   const uint64_t signature = state_.cipher.sign_guest(noted.guest);
   const bool is_signed =
@@ -361,8 +364,15 @@ bool Vm::accept_guest(GuestClaim noted) {
   const bool has_mark = known.id == 0 || known.id == VmState::Guest{noted.guest}.mark();
   const bool was_missed =
       noted.swap_outs > known.missed_after && noted.swap_outs <= known.missed_up_to;
-  if (is_signed && has_mark && !was_missed && state_.table.untouched().is_lost() &&
-      noted.swap_outs <= known.swap_outs) {
+  const bool fits_recovery = is_signed && !was_missed && state_.table.untouched().is_lost() &&
+                             noted.swap_outs <= known.swap_outs;
+  if (fits_recovery && !has_mark && known.id == known.mark() && state_.local_pages > 0) {
+    later_guest_ = {noted.guest, ~signature, noted.swap_outs};
+    state_.guest_mark = VmState::Guest{noted.guest}.mark();
+    detaching_.spawn(pass_to_later_guest());
+    return true;
+  }
+  if (fits_recovery && has_mark) {
     index_writer_.set_guest(state_, {noted.guest, noted.swap_outs});
   } else if (!is_signed || noted.guest != known.id || noted.swap_outs > known.swap_outs) {
     // One that has swapped out is refused once even by an empty VM, or it would lose its claim.
@@ -383,6 +393,18 @@ bool Vm::accept_guest(GuestClaim noted) {
   return true;
 }
 
+// A recovery on an old disk has kept the pages of an earlier guest. The present one keeps its
+// claim, since its own disk may come back, but reads and stores nothing until those pages are gone.
+Task<> Vm::pass_to_later_guest() {
+  co_await loop_.yield();
+  while (has_pages() || writer_.has_listed_pages(state_.id())) {
+    std::ignore = co_await free({0, state_.table.pages()}, kNever);
+    std::ignore = co_await writer_.await_unlisted(state_.id(), kNever);
+  }
+  index_writer_.set_guest(state_, {.swap_outs = state_.pending_guest.swap_outs});
+  accept_guest(std::exchange(later_guest_, std::nullopt).value_or(GuestClaim{}));
+}
+
 // Marks count up, so that a hypervisor cannot collect claims until one matches its successor's. As
 // versions do, they start at a random point in each run: another copy of this disk may have gone on
 // from the same mark.
@@ -394,6 +416,7 @@ void Vm::make_next_guest() {
 }
 
 GuestClaim Vm::claim() const {
+  if (later_guest_) return *later_guest_;
   const uint64_t guest = state_.pending_guest.id;
   return {guest, guest_signature_,
           state_.guest.id == guest ? state_.guest.swap_outs : accepted_swap_outs_};

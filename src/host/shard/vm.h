@@ -90,6 +90,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   void note_swap_out(PageNo page, const PackedPage& contents, Change change);
   Task<> free_local_pages(PageRange pages, Time deadline);
   void make_next_guest();
+  Task<> pass_to_later_guest();
   Task<> fetch_into_dram(PageNo page);
   Task<> drop_unwanted_copies();
   void note_wait_for_read(Tier from, Duration took);
@@ -116,6 +117,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   // Only a memory guest's claim shows that the disk has all of its swap-outs. A reboot takes that
   // claim, and a damaged last commit then passes for torn. So a former guest's pages are not
   // read until one is accepted.
+  std::optional<GuestClaim> later_guest_;  // See pass_to_later_guest().
   std::atomic<bool> awaits_guest_ = state_.spec.is_memory() && state_.guest.id != 0;
   Signal guest_accepted_{loop_};
   uint32_t pool_reads_ = 0;

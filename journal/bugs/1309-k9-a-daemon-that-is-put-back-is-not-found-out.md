@@ -14,9 +14,9 @@ A head counted as another history's only if it had got further than the disk.
 
 The daemon remembers the last 16 heads that it has sent to the root, and to each node. Nobody copies heads, so any other of its own epoch is from an undone future. The daemon then stops, and the next start treats the disk as one that has served from an old copy.
 
-That list is in memory. So while etcd fails and no head leaves, each commit of pages also notes the range of commits that were never sent. A head of that run within the range is from an undone future too, which a restart or a reboot can see. This needs disk format 8. Keeping the list beside the rollback marker would not have outlasted a reboot.
+That list is in memory. So while etcd or a majority of the witnesses is out of reach, each commit of pages also notes, for the root and for each node, the range of commits that were never sent there. A head of that run within its place's range is from an undone future too, which a restart or a reboot can see. This needs disk format 8. Keeping the list beside the rollback marker would not have outlasted a reboot.
 
-Two cases are left to the fault model's third exception. Until it reaches somebody, the daemon serves on the lease that was in the snapshot. And it is not found out if it passes the lost commit before it has noticed that it is cut off, or only with its last commit, and then restarts.
+Two cases are left to the fault model's third exception. Until it reaches somebody, the daemon serves on the lease that was in the snapshot. And it is not found out if it passes the lost commit before it has noticed whom it cannot reach, or only with its last commit, and then restarts.
 
 ## Test
 
@@ -24,13 +24,11 @@ Two cases are left to the fault model's third exception. Until it reaches somebo
 
 ## Cost
 
-An entry in a short list for each head that is sent, and some 25 bytes in each commit of a host that is cut off. After a failure of etcd, the root is read before it is written.
+An entry in a short list for each head that is sent, and some 50 bytes in each commit of a host that is cut off. After a failure of etcd, the root is read before it is written.
 
-## Open
+## What failed
 
-An independent tester (a model) of this fix tried real snapshots, with QEMU's `savevm` and `loadvm`, and got a stale page in two ways.
+The first fix kept one range for all places, and the ranges of four runs. An independent tester (a model) tried real snapshots, with QEMU's `savevm` and `loadvm`, and got a stale page in two ways.
 
-- The cut-off daemon reaches one witness that missed the lost write, and then restarts: three runs of three. A head that goes to any node ends the disk's one range. `IsFoundOutThoughItReachesAWitnessThatMissedTheChange` is expected to fail.
-- It restarts five times while cut off: four runs of four, and none with four restarts. The disk keeps four ranges, and drops the oldest. A script in the simulator did not show this, presumably because its client writes nothing after a restart without a lease.
-
-Left to try: a range for each destination, which is forgotten only once that one has been heard.
+- The cut-off daemon reached one witness that had missed the lost write, and then restarted. A head that went to any node ended the one range. Now each place has its own: `IsFoundOutThoughItReachesAWitnessThatMissedTheChange`. The same mistake hid a daemon that reached only etcd: `IsFoundOutThoughItReachesAnEtcdThatMissedTheChange`.
+- It restarted five times while cut off, and the oldest range was dropped. The ends of runs went likewise after 16. Now the timeline is shortened only once a run has heard the root and a majority, or after 1,000 restarts without that: `IsFoundOutThoughItRestartsManyTimes`.

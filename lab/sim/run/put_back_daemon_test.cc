@@ -5,13 +5,13 @@
 #include "host/ledger/root.h"
 #include "registry/signatures.h"
 #include "rpc/peer.h"
-#include "sim/run/test_known_bug.h"
 #include "sim/run/test_reboot_story.h"
 
 namespace tierswap::sim {
 namespace {
 
 enum class Knows : uint8_t { etcd, witness };
+enum class Reaches : uint8_t { nobody, another_witness, etcd };
 
 void reach(RebootStory& story, bool anybody) {
   Computer& host = story.host.computer;
@@ -22,7 +22,7 @@ void reach(RebootStory& story, bool anybody) {
 
 struct Snapshot : RebootStory {
   // The daemon is cut off, and a memory guest's swap-outs take it past the undone change.
-  explicit Snapshot(Knows knows, bool reaches_another_witness = false) {
+  explicit Snapshot(Knows knows, Reaches reaches = Reaches::nobody) {
     host.vm->space().record_as_memory();
     world.run_for(10s);
     reach(*this, false);
@@ -44,7 +44,8 @@ struct Snapshot : RebootStory {
       Peer peer(future.process, future.port, node_name(pool[0].id), pool[0].address);
       EXPECT_TRUE(world.run(peer.call(request, 10s)).has_ledger_receipt());
     }
-    if (reaches_another_witness) {
+    host.computer.etcd.cut_off = reaches != Reaches::etcd;
+    if (reaches == Reaches::another_witness) {
       world.fabric.mend_all();
       for (PoolActor& node : pool) {
         if (node.id != pool[1].id) world.fabric.cut(host.computer.port, node.computer.port);
@@ -65,6 +66,12 @@ struct Snapshot : RebootStory {
     }
   }
 
+  void restart() {
+    host.kill();
+    start(host);
+    world.run_for(2s);
+  }
+
   void expect_to_be_found_out() {
     reach(*this, true);
     ASSERT_TRUE(world.run_until([&] { return !host.runs(); }, 20s)) << "it goes on serving";
@@ -79,21 +86,36 @@ TEST(DaemonThatIsPutBack, IsFoundOutThoughItHasPassedTheLostCommit) {
 
 TEST(DaemonThatIsPutBack, IsFoundOutThoughItRestartsFirst) {
   Snapshot story(Knows::etcd);
-  story.host.kill();
-  story.start(story.host);
-  story.world.run_for(2s);
+  story.restart();
   story.expect_to_be_found_out();
 }
 
-TEST(DaemonThatIsPutBack, IsFoundOutThoughItReachesAWitnessThatMissedTheChange) {
-  expect_known_bug("K9", "it goes on serving", [] {
-    Snapshot story(Knows::etcd, /*reaches_another_witness=*/true);
-    story.swap_out_in_silence();
-    story.host.kill();
-    story.start(story.host);
-    story.world.run_for(2s);
+TEST(DaemonThatIsPutBack, IsFoundOutThoughItRestartsManyTimes) {
+  for (const int restarts : {6, 40}) {
+    Snapshot story(Knows::etcd);
+    for (int i = 0; i < restarts; ++i) {
+      story.restart();
+      story.host.vm->disk.lease.waive();  // The story's client wants one, unlike a memory guest.
+      story.swap_out_in_silence();
+    }
     story.expect_to_be_found_out();
-  });
+  }
+}
+
+TEST(DaemonThatIsPutBack, IsFoundOutThoughItReachesAWitnessThatMissedTheChange) {
+  for (const Knows knows : {Knows::etcd, Knows::witness}) {
+    Snapshot story(knows, Reaches::another_witness);
+    story.swap_out_in_silence();
+    story.restart();
+    story.expect_to_be_found_out();
+  }
+}
+
+TEST(DaemonThatIsPutBack, IsFoundOutThoughItReachesAnEtcdThatMissedTheChange) {
+  Snapshot story(Knows::witness, Reaches::etcd);
+  story.swap_out_in_silence();
+  story.restart();
+  story.expect_to_be_found_out();
 }
 
 TEST(DaemonThatIsPutBack, IsFoundOutThoughItRebootsFirst) {
@@ -127,6 +149,32 @@ TEST(DaemonThatWasOnlyCutOff, KeepsEveryPage) {
     ASSERT_TRUE(story.host.runs());
     for (PageNo page = 0; page < Story::kPages; ++page)
       ASSERT_TRUE(story.place_of(page).is_stored());
+  }
+}
+
+TEST(DaemonThatWasOnlyCutOff, KeepsEveryPageWhomeverItHasReached) {
+  RebootStory story;
+  Random& random = story.world.random();
+  Computer& host = story.host.computer;
+  story.host.vm->space().record_as_memory();
+  for (int step = 0; step < 1000; ++step) {
+    if (random.chance(0.2)) {
+      reach(story, true);
+      host.etcd.cut_off = random.chance(0.5);
+      for (PoolActor& node : story.pool) {
+        if (random.chance(0.5)) story.world.fabric.cut(host.port, node.computer.port);
+      }
+    }
+    PageNo page = 0;
+    while (!story.place_of(page).is_local()) ++page;
+    story.begin_change(story.host, page, /*frees=*/false);
+    story.world.run_for(random.spread(1ms, 3s));
+    ASSERT_TRUE(story.host.runs());
+    if (!random.chance(0.05)) continue;
+    story.host.kill();
+    story.start(story.host);
+    ASSERT_TRUE(story.world.run_until([&] { return story.host.serves(); })) << story.waiting_for();
+    ASSERT_FALSE(story.host.vm->space().has_lost_a_disk());
   }
 }
 

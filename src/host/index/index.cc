@@ -435,8 +435,8 @@ uint64_t Index::vm_checkpoint_bytes(uint32_t pages, uint64_t entries, PageLocati
 // to this figure.
 uint64_t Index::checkpoint_bytes() const {
   if (!checkpoint_bytes_) {
-    checkpoint_bytes_ = kBytesPerIndex + members_.ByteSizeLong() + drops_.checkpoint_bytes() +
-                        segments_.count() * kCheckpointBytesPerSegment +
+    checkpoint_bytes_ = kBytesPerIndex + members_.ByteSizeLong() + start_state_.ByteSizeLong() +
+                        drops_.checkpoint_bytes() + segments_.count() * kCheckpointBytesPerSegment +
                         fallbacks_.size() * kBytesPerFallback;
     for (const auto& [id, vm] : vms_) {
       const uint64_t entries = loader_ ? loader_->entries(id) : vm.used_pages();

@@ -73,10 +73,9 @@ void IndexWriter::note_change() {
 }
 
 void IndexWriter::append_batches() {
-  if (silent_since_ && !batches_.empty() && counter().commits > silent_since_->count + 1) {
+  if (silence_ && !batches_.empty()) {
     pb::HostChange change;
-    change.mutable_silence()->set_epoch(std::to_underlying(silent_since_->epoch));
-    change.mutable_silence()->set_after(silent_since_->count);
+    *change.mutable_silence() = *silence_;
     change.mutable_silence()->set_before(counter().commits);
     journal_.append(change.SerializeAsString());
   }

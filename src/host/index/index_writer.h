@@ -39,9 +39,10 @@ class IndexWriter {
     journal_.append_later([this] { append_batches(); });
   }
 
-  // While this is set, each commit of pages notes that no head of that run has left since the one
-  // with that commit.
-  void set_silent_since(std::optional<Serial> commit) { silent_since_ = commit; }
+  // While this is set, each commit of pages notes that the silence has lasted until then.
+  void set_silence(std::optional<pb::HostChange::Silence> silence) {
+    silence_ = std::move(silence);
+  }
 
   // See Index.
   void set_in_guest(VmState& vm, PageNo page, bool in_guest) {
@@ -81,7 +82,7 @@ class IndexWriter {
   std::map<VmId, pb::HostChange> batches_;
   std::map<VmId, VmState::Guest> guests_;
   uint32_t batched_updates_ = 0;
-  std::optional<Serial> silent_since_;
+  std::optional<pb::HostChange::Silence> silence_;
 };
 
 }  // namespace tierswap

@@ -85,8 +85,25 @@ uint64_t Ledger::update_head() {
 // The head must be current, and must not have left yet.
 void Ledger::note_sent(SentHeads& sent) {
   sent.note(head_);
-  last_sent_commit_ = head_.counter().commits();
-  index_writer_.set_silent_since({});
+  review_silence();
+}
+
+// A change that has counted is in the root or on a majority, so a daemon that hears both finds it.
+void Ledger::review_silence() {
+  if (!has_root_failed_ && (is_without_pool() || witnesses_.responds(Quorum::majority)))
+    return index_writer_.set_silence({});
+  pb::HostChange::Silence silence;
+  silence.set_epoch(std::to_underlying(epoch()));
+  silence.set_in_root_after(sent_to_root_.last_commit());
+  silence.set_after(sent_to_root_.last_commit());
+  for (const pb::Witness& witness : witnesses_.sets().current().witnesses())
+    sent_to_nodes_.try_emplace(PoolNodeId{witness.node()});
+  for (const auto& [node, sent] : sent_to_nodes_) {
+    silence.add_nodes(std::to_underlying(node));
+    silence.add_on_node_after(sent.last_commit());
+    silence.set_after(std::max(silence.after(), sent.last_commit()));
+  }
+  index_writer_.set_silence(std::move(silence));
 }
 
 void Ledger::want(uint64_t LedgerMarks::* mark, uint64_t number) {
@@ -99,15 +116,16 @@ void Ledger::want(uint64_t LedgerMarks::* mark, uint64_t number) {
 bool Ledger::admits(PoolNodeId node, const pb::LedgerCopy& copy) {
   const Result<pb::LedgerHead> head = open_copy(machine_.signer, owner_, node, copy);
   const auto is_lost =
-      std::bind_front(&Ledger::is_from_lost_future, this, std::cref(sent_to_root_));
-  const bool is_disk_old = head && (is_from_lost_future(sent_to_nodes_[node], *head) ||
+      std::bind_front(&Ledger::is_from_lost_future, this, HeadPlace{.is_root = true});
+  const bool is_disk_old = head && (is_from_lost_future({.node = node}, *head) ||
                                     std::ranges::any_of(open_root_heads(owner_, copy), is_lost));
   if (is_disk_old) on_superseded_(true);
   return head && !is_disk_old;
 }
 
-bool Ledger::is_from_lost_future(const SentHeads& sent, const pb::LedgerHead& head) const {
-  return fork_from(head, index_.start_state(), index_writer_.counter()) ||
+bool Ledger::is_from_lost_future(HeadPlace place, const pb::LedgerHead& head) {
+  const SentHeads& sent = place.node ? sent_to_nodes_[*place.node] : sent_to_root_;
+  return fork_from(head, place, index_.start_state(), index_writer_.counter()) ||
          sent.disowns(head, epoch());
 }
 
@@ -284,7 +302,7 @@ Task<> Ledger::link_loop() {
 // An idle host asks the pool nothing for as long as etcd renews its lease.
 Task<> Ledger::head_loop() {
   for (;; co_await loop_.sleep(tuning::kHeadInterval)) {
-    if (has_root_failed_) index_writer_.set_silent_since(Serial{epoch(), last_sent_commit_});
+    review_silence();
     if (lease_.needs_renewal())
       wanted_.asked_at = std::max(wanted_.asked_at, loop_.boot_time() - tuning::kLeaseRenewalAge);
     want(&LedgerMarks::head, update_head());

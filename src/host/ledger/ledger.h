@@ -10,6 +10,7 @@
 #include "host/ledger/catalog_maker.h"
 #include "host/ledger/root.h"
 #include "host/ledger/sent_heads.h"
+#include "host/ledger/timeline.h"
 #include "host/ledger/witness_group.h"
 #include "io/deadline.h"
 
@@ -109,9 +110,10 @@ class Ledger {
   uint64_t update_head();
   Serial floor() const;
   void note_sent(SentHeads& sent);
+  void review_silence();
   void want(uint64_t LedgerMarks::* mark, uint64_t number);
   bool admits(PoolNodeId node, const pb::LedgerCopy& copy);
-  bool is_from_lost_future(const SentHeads& sent, const pb::LedgerHead& head) const;
+  bool is_from_lost_future(HeadPlace place, const pb::LedgerHead& head);
   void count_receipts();
   void settle_drops(uint64_t catalog);
   bool is_free(PageRef page) const;
@@ -145,7 +147,6 @@ class Ledger {
   pb::LedgerHead head_;
   pb::SealedHead sealed_head_;
   pb::SealedManifest sealed_manifest_;
-  uint64_t last_sent_commit_ = 0;
   SentHeads sent_to_root_;
   std::map<PoolNodeId, SentHeads> sent_to_nodes_;
 

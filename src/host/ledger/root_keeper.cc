@@ -73,7 +73,7 @@ Task<Result<>> Ledger::update_root() {
   if (heard_era_ && heard_era_ != stored.era.id() && index_.start_state().is_starting())
     co_return fail(Code::unreachable);
   // A backup may be of a history that was abandoned, so the next start must judge this disk.
-  if (has_successor(stored) || is_from_lost_future(sent_to_root_, stored.root.head())) {
+  if (has_successor(stored) || is_from_lost_future({.is_root = true}, stored.root.head())) {
     root_.reset();
     on_superseded_(!has_successor(stored) &&
                    !is_restored_since(stored.record.roll_call(), stored.era));

@@ -20,6 +20,8 @@ class SentHeads {
     if (sent_.size() > tuning::kRememberedHeads) sent_.pop_front();
   }
 
+  uint64_t last_commit() const { return sent_.empty() ? 0 : sent_.back().second.commits; }
+
   // Whether this process, which has that epoch, is sure never to have sent this head with a change.
   bool disowns(const pb::LedgerHead& head, Epoch own) const {
     if (Epoch{head.number().epoch()} != own || decode(head.counter()).is_unchanged()) return false;

@@ -19,23 +19,39 @@ inline bool is_later_boot(Epoch other, Epoch own) {
   return std::to_underlying(other) - std::to_underlying(own) <= tuning::kMaxBootsOfAnotherCopy;
 }
 
+// Where a head was found. Without either part, it is a copy whose first place is unknown.
+struct HeadPlace {
+  bool is_root = false;
+  std::optional<PoolNodeId> node;
+};
+
 // For a restart of the run with the state `earlier`.
 inline void extend_timeline(const pb::HostChange::StartState& earlier, CommitCounter disk,
                             pb::HostChange::StartState& next) {
-  const int surplus = std::max(0, earlier.runs_size() + 1 - tuning::kRememberedRuns);
-  for (const auto& run : earlier.runs() | std::views::drop(surplus)) *next.add_runs() = run;
+  *next.mutable_runs() = earlier.runs();
   *next.mutable_silences() = earlier.silences();
   *next.add_runs() = encode(Serial{make_epoch(disk.incarnation, earlier.boot()), disk.commits});
 }
 
-// A daemon that goes back with its machine stays in its run. But if it is cut off, it passes the
-// lost commits in silence, and its disk notes that.
+inline void shorten_timeline(pb::HostChange::StartState& state, int runs) {
+  state.mutable_runs()->DeleteSubrange(0, std::max(0, state.runs_size() - runs));
+  state.mutable_silences()->DeleteSubrange(0, std::max(0, state.silences_size() - runs));
+}
+
+// A daemon that goes back with its machine stays in its run. But while it is cut off from those who
+// know better, it passes the lost commits in silence, and its disk notes that.
 inline void add_silence(const pb::HostChange::Silence& last, pb::HostChange::StartState& state) {
   auto& silences = *state.mutable_silences();
-  if (last.epoch() == 0 || (!silences.empty() && silences.rbegin()->epoch() == last.epoch()))
-    return;
-  if (silences.size() == tuning::kRememberedSilences) silences.erase(silences.begin());
-  *silences.Add() = last;
+  if (last.epoch() != 0 && (silences.empty() || silences.rbegin()->epoch() != last.epoch()))
+    *silences.Add() = last;
+}
+
+inline uint64_t start_of(const pb::HostChange::Silence& silence, HeadPlace place) {
+  if (place.is_root && silence.has_in_root_after()) return silence.in_root_after();
+  for (int i = 0; i < silence.nodes_size(); ++i) {
+    if (PoolNodeId{silence.nodes(i)} == place.node) return silence.on_node_after(i);
+  }
+  return silence.after();
 }
 
 // The run and the commit of the head's last change. A recovery passes that on in its own heads,
@@ -48,7 +64,7 @@ inline Serial origin_of(const pb::LedgerHead& head) {
 
 // The epoch of the last run that the disk shares with the head, if that has a change which the disk
 // lacks although it is of the disk's own incarnation. Zero if that run is unknown.
-inline std::optional<Epoch> fork_from(const pb::LedgerHead& head,
+inline std::optional<Epoch> fork_from(const pb::LedgerHead& head, HeadPlace place,
                                       const pb::HostChange::StartState& state, CommitCounter disk) {
   const auto last_run_up_to = [&](Epoch epoch) {
     Serial run{make_epoch(disk.incarnation, state.boot()), disk.commits};
@@ -68,7 +84,8 @@ inline std::optional<Epoch> fork_from(const pb::LedgerHead& head,
   const Serial run = last_run_up_to(epoch);
   if (counter.last_change().commits > run.count) return run.epoch;
   for (const pb::HostChange::Silence& silence : state.silences()) {
-    if (Epoch{silence.epoch()} == epoch && counter.last_change().commits > silence.after() &&
+    if (Epoch{silence.epoch()} == epoch &&
+        counter.last_change().commits > start_of(silence, place) &&
         counter.commits < silence.before())
       return Epoch{};  // Both sides have that run, so a catalog of it may be either's.
   }

@@ -45,10 +45,10 @@ constexpr size_t kMaxUrgentCatalogBytes = 16 * kKiB;
 constexpr Duration kManifestTimeout = 15s;
 constexpr Duration kManifestUnreachableTimeout = 3s;
 
-// A disk remembers the ends of so many runs of its incarnation.
+// A disk remembers the ends and the silences of so many runs of its incarnation. It keeps more, up
+// to the second number, until a run has compared them with the ledger.
 constexpr int kRememberedRuns = 16;
-// A silence matters only until the host has reached its witnesses again.
-constexpr int kRememberedSilences = 4;
+constexpr int kMaxUncheckedRuns = 1000;
 // A daemon reads a node's head again after each failure, so it has only one or two in doubt.
 constexpr size_t kRememberedHeads = 16;
 // No daemon is restarted this often in one incarnation. Two random first boots are this close once

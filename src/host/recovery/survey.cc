@@ -128,7 +128,9 @@ Task<> Survey::ask(PoolNodeId id, Node& node) {
     const pb::LedgerCopy& copy = reply.ledger_copy();
     Result<pb::LedgerHead> head = open_copy(machine_.signer, owner_, id, copy);
     if (members_.at(id).state() == pb::PoolMember::LEFT) {
-      if (head) node.answer = {.head = *head, .root_heads = open_root_heads(owner_, copy)};
+      if (head)
+        node.answer = {
+            .witness = copy.witness(), .head = *head, .root_heads = open_root_heads(owner_, copy)};
       continue;
     }
     if (is_signed(machine_.signer, owner_.id, copy.manifest())) node.manifest = copy.manifest();

@@ -38,8 +38,9 @@ struct Findings {
   size_t majority() const { return witnesses / 2 + 1; }
 };
 
-void add_head(Findings& found, const Evidence::Disk& disk, const pb::LedgerHead& head) {
-  if (const auto fork = fork_from(head, disk.state, disk.counter)) {
+void add_head(Findings& found, const Evidence::Disk& disk, const pb::LedgerHead& head,
+              HeadPlace place) {
+  if (const auto fork = fork_from(head, place, disk.state, disk.counter)) {
     found.fork = std::min(*fork, found.fork.value_or(*fork));
   } else if (Epoch{head.number().epoch()} <=
              make_epoch(disk.counter.incarnation, disk.state.boot())) {
@@ -79,13 +80,13 @@ Findings sum_up(const Evidence& evidence) {
   Findings found;
   const pb::LedgerRoot& root =
       evidence.etcd ? evidence.etcd->root : pb::LedgerRoot::default_instance();
-  add_head(found, evidence.disk, root.head());
+  add_head(found, evidence.disk, root.head(), {.is_root = true});
   Serial last_set = evidence.disk.witness_set;
   const auto add_heads = [&](const Evidence::Answer& answer) {
-    add_head(found, evidence.disk, answer.head);
+    add_head(found, evidence.disk, answer.head, {.node = PoolNodeId{answer.witness.node()}});
     last_set = std::max(last_set, decode(answer.head.witness_set()));
     for (const pb::LedgerHead& head : answer.root_heads) {
-      add_head(found, evidence.disk, head);
+      add_head(found, evidence.disk, head, {.is_root = true});
       last_set = std::max(last_set, decode(head.witness_set()));
       if (decode(head.number()) > decode(root.head().number()))
         found.forgotten_catalog = std::max(found.forgotten_catalog, decode(head.catalog()));

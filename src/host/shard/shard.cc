@@ -95,6 +95,7 @@ struct Shard::Parts {
   Task<> begin_recording(const StartPlan& plan, bool has_discarded);
   Task<> publish_start(const StartPlan& plan);
   void serve();
+  Task<> forget_checked_runs();
   Task<std::string> record_again(uint64_t restore);
   std::unique_ptr<Vm> open_vm(VmState& state);
   Task<> step_down(bool is_disk_old, std::string reason);
@@ -132,6 +133,7 @@ Task<> Shard::Parts::begin_epoch(const StartPlan& plan) {
     start_state.set_confirmed_after(earlier.confirmed_after());
     extend_timeline(earlier, journal.counter(), start_state);
     add_silence(index.last_silence(), start_state);
+    shorten_timeline(start_state, tuning::kMaxUncheckedRuns);
     // Release 0.1.0 left its last catalog on any two nodes, where no recovery would look for it.
     if (earlier.first_epoch() == 0) index_writer.settle_drops(0, {plan.epoch, 0});
   } else {
@@ -281,6 +283,15 @@ void Shard::Parts::serve() {
       Admission::Callbacks{std::bind_front(&Parts::open_vm, this), callbacks.on_close});
   earlier_guests.reset();
   ledger->on_restore = std::bind_front(&Parts::record_again, this);
+  if (start_state.runs_size() > tuning::kRememberedRuns) scope.spawn(forget_checked_runs());
+}
+
+// The ledger compares each head with the timeline before it replaces that.
+Task<> Shard::Parts::forget_checked_runs() {
+  co_await ledger->await_first_root();
+  if (!ledger->is_without_pool()) co_await ledger->record_in_pool(kNever);
+  shorten_timeline(start_state, tuning::kRememberedRuns);
+  co_await commit_start_state();
 }
 
 Task<std::string> Shard::Parts::record_again(uint64_t restore) {

@@ -8,11 +8,18 @@ from tests.harness.known_bugs import known_bug
 from tests.harness.processes import run, wait_until
 
 
+def add_unknown_to_the_pool_and_stop_its_host(cluster: Cluster) -> None:
+    pool = [name for name in cluster.nodes if name.startswith("pool/")]
+    cluster.kill(*pool)
+    cluster.add_vm("x", size="1MiB", host=0)
+    cluster.signal("host/0", signal.SIGSTOP)
+    cluster.restart(*pool)
+
+
 class Namesakes(unittest.TestCase):
     def test_vm_show_describes_the_one_that_vm_rm_removes(self):
         cluster = self.enterContext(Cluster(hosts=2, etcd_nodes=1))
-        cluster.add_vm("x", host=0)
-        cluster.signal("host/0", signal.SIGSTOP)
+        add_unknown_to_the_pool_and_stop_its_host(cluster)
         cluster.kill("etcd/0")
         cluster.wipe("etcd/0")
         cluster.restart("etcd/0")
@@ -29,8 +36,7 @@ class SilentNamesake(unittest.TestCase):
     @known_bug("N995", "^vm show describes the older VM")
     def test_vm_show_does_not_describe_the_older_one_while_etcd_is_down(self):
         cluster = self.enterContext(Cluster(hosts=2, etcd_nodes=1))
-        cluster.add_vm("x", host=0)
-        cluster.signal("host/0", signal.SIGSTOP)
+        add_unknown_to_the_pool_and_stop_its_host(cluster)
         cluster.kill("etcd/0")
         cluster.wipe("etcd/0")
         cluster.restart("etcd/0")

@@ -14,12 +14,14 @@ Pool nodes kept the heads of the ledger's rule 14 only in memory.
 
 A node saves each host's highest head in its journal, unless its own head as a witness has got as far. The two are kept apart, since the node cannot check what etcd shows. This is disk format 8.
 
-This is a fix in part. A node that is no witness, and does not answer within 300 ms, is not heard: waiting for it would let any dead pool node stop every reboot. A head whose number was damaged upwards in etcd keeps later ones out of the journal, though not out of memory. A root that no node has read before etcd goes back is the fault model's second exception.
+With an external etcd, a start that takes an epoch also hears every pool node (`START_HEARS_EVERY_NODE`). At first it gave a node that was no witness only 300 ms, and served the stale page if that one was cut off. No running guest waits for this, since a restart takes no epoch.
+
+A head whose number was damaged upwards in etcd keeps later ones out of the journal, though not out of memory. A root that no node has read before etcd goes back is the fault model's second exception.
 
 ## Test
 
-`RootThatOneNodeSaw.ExposesTheDiskThoughThatNodeHasRestarted` failed before the fix. `ExposesTheDiskThoughThatNodeIsCutOff` is expected to fail.
+`RootThatOneNodeSaw.ExposesTheDiskThoughThatNodeHasRestarted` failed before the fix. So did `ExposesTheDiskThoughThatNodeIsCutOff`.
 
 ## Cost
 
-Release 0.2.0 refuses any disk that this release has opened. A pool node makes at most one more commit a second, with up to 256 bytes for each busy host whose witness it is not.
+With an external etcd, any dead pool node now holds up a host's reboot, and not only one of its witnesses: [K19](1319-k19-one-dead-witness-beside-an-external-etcd.md). Release 0.2.0 refuses any disk that this release has opened. A pool node makes at most one more commit a second, with up to 256 bytes for each busy host whose witness it is not.

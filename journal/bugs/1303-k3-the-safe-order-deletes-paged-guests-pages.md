@@ -25,3 +25,7 @@ A swap disk's pages stay in doubt. While the pool is away, etcd alone records th
 ## Cost
 
 Such a recovery reads the summaries of its segments, as any other does, and may ask for a second order if some are damaged.
+
+## Why the rest cannot be fixed
+
+The two histories above leave the same bytes on every surviving machine, and Spin finds the stale page if the order is taken out (`ORDER_AFTER_A_RESTORE`). So the host waits, and deletes nothing by itself. Telling the pool of each overwrite before its commit would narrow the doubt to the pages in flight. It would add a round trip to every overwrite of a pool page, and a restore could still have taken a VM's only record, so the order would stay.

@@ -12,14 +12,18 @@ A start did not ask a node that had left. It counted that witness as lost, and o
 
 ## Fix
 
-A start also asks each node that has drained and is not retired, and takes its heads into account. Such a node counts in no quorum. Every start that takes an epoch now gives all nodes 300 ms to answer, as [one with an external etcd](1551-n1551-a-start-outruns-the-node-that-knows.md) did.
+A drain hands its heads over (rule 16). For each host whose root still names it, the node stops taking records for good, and makes a *bequest*: its head, and its own ids. Every node that stays copies that, and the drain ends once two have it. A node that drains later passes on what it has inherited. A start takes bequeathed heads into account. If a witness has left, and too few others vouch, it hears every node until one shows that witness's bequest. This adds fields to disk format 8 and protocol 7.
 
-This is a fix in part. A drained node that is retired, switched off or slower than that is not heard. Handing its heads over in the drain would close that. It needs a new message between pool nodes, and was not built. Where no machine keeps a record, the second exception applies.
+A start also still asks each node that has drained and is not retired, and gives all nodes 300 ms to answer, as [one with an external etcd](1551-n1551-a-start-outruns-the-node-that-knows.md) did. That was the first fix, and it missed a node that was switched off.
 
 ## Test
 
-`LedgerLimits.ADrainedWitnessStillExposesAnOldDisk` failed before the fix. `NorIsItsRecordLostIfItIsSwitchedOff` is expected to fail.
+`LedgerLimits.NorIsItsRecordLostIfItIsSwitchedOff` was the expected failure. `DrainedWitnessesPassTheirRecordOn` drains three and five nodes in turn.
+
+## What failed
+
+Spin found a stale page in the first form of the rule. A start read the heirs, the witness then drained, and the start went by their earlier answers. So a start asks all nodes again when it learns that one has left (`START_READS_AGAIN_AFTER_A_DRAIN`).
 
 ## Cost
 
-A reboot takes up to 300 ms longer while any pool node that is not retired is down.
+A drain beside a host that is down takes a second or two longer, and needs two other nodes of this release. Each pool node keeps up to 768 bytes for each such host. No node can check a bequest, so a broken-into node that drains can spoil a host's bequests with a forged head. Its start then counts those witnesses as lost.

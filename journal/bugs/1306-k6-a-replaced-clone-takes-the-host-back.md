@@ -27,3 +27,9 @@ A host that reboots onto an old or empty disk serves 5 s later. A plain reboot d
 ## What failed
 
 On paper: an order whenever the ledger has a later incarnation than the disk. Every host that reboots with a new drive would then need one, since a clone with an empty disk looks the same.
+
+## Why the rest stays
+
+Take one machine that runs for a while, and then reboots onto a copy of its disk, or onto a new drive. Take two clones, of which the second has made the same runs and is now silent. The disk, the root and the witnesses are the same in both, apart from random ids. So a rule that refuses the clone makes a lost drive need an order, although that is a single fault, and the fault model allows orders only for rare combinations.
+
+Only an id that the clones do not share would tell them apart. Left to try: record the board's DMI id beside the machine id, where there is one. It would not help clones that share that too.

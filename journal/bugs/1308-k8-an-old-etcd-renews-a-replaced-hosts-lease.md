@@ -31,3 +31,7 @@ After a cold start of etcd, the swap disks of a host without a pool wait 5 s lon
 ## What failed
 
 On paper: an order after each cold start would close the rest. But a single machine that runs etcd and a host would then need one at every reboot.
+
+## Why the rest cannot be fixed
+
+Take two histories. In one, the machine with etcd is down for a minute and makes a cold start, which is one ordinary fault (`AHostThatNeverMovedNeedsNoOrder`). In the other, the host is cut off and moved in that minute, and etcd starts on its disks from the minute's beginning. The old daemon's memory, its disk and all of etcd are then the same in both, and the successor is out of reach. Its guests must carry on in the first, so it serves in the second. A pool gives it somebody else to ask.

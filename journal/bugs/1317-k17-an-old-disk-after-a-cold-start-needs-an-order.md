@@ -14,8 +14,14 @@ Rule 13 asks for an order if two nodes are unsure. The rebooted witness is one, 
 
 ## Fix
 
-Open. None was tried. Let nodes outside the set vouch, which needs a record of their boots.
+The root names the boots in which the host's last start heard the nodes outside its set, its *bystanders*. If each of them still answers in that boot, none has lost a record since that root was written, and they do not count as unsure.
+
+The order stays if one of them has rebooted, joined or left since that start, as after a general power cut. It also stays in a pool from which a node has ever left, since nothing dates that. That node and the rebooted witness may then have had the only newer catalog.
 
 ## Test
 
-`LedgerLimits.AHostRecoversAfterAColdStartIfThreeWitnessesOfFourVouch` is expected to fail. In the simulator it failed with all of 12 seeds, and passed without the cold start.
+`LedgerLimits.AHostRecoversAfterAColdStartIfThreeWitnessesOfFourVouch` was the expected failure. `ButNotIfTheFifthNodeHasRebootedToo` keeps the wait. Spin checks the rule with an old etcd and up to three old pool disks.
+
+## Cost
+
+13 bytes in each root for each node outside the set.

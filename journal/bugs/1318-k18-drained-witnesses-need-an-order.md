@@ -12,8 +12,12 @@ Only a running host changes its set of witnesses. A start counts each one that h
 
 ## Fix
 
-Open. None was tried. Have a drain hand over its heads, with a signed word that it did. Having the drain command rewrite the host's set was rejected earlier.
+A drain now [bequeaths its heads](1304-k4-a-drained-witness-is-not-asked.md), with the disk id under which it took them. A witness whose bequest a start sees, under the id that the root names, has lost no head. So it does not count towards a lost majority.
 
 ## Test
 
-`LedgerLimits.AHostStartsAfterMostOfItsWitnessesHaveDrained` is expected to fail. In the simulator it failed with all of 12 seeds, and passed without the drains.
+`LedgerLimits.AHostStartsAfterMostOfItsWitnessesHaveDrained` was the expected failure. Spin finds no stale page with five nodes, three drains and an old pool disk, and no order with two drains of three witnesses.
+
+## Cost
+
+That of K4. Two orders stay. Witnesses that have lost their disks have lost their heads, so nothing shows that the host's disk is current. And a host that has also lost its own disk needs `trust-catalog` after three drains, since the root does not name the nodes that took the catalog over, and their losses would not show.

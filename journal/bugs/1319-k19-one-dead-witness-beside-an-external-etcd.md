@@ -12,7 +12,9 @@ An external etcd may go back without saying so, and may then have forgotten that
 
 ## Fix
 
-Open. None was tried. A running host could drop a long-dead witness from its set, once the others have recorded that. Merely asking a majority gives the stale page of `ExternalEtcdThatWentBack`.
+Open, and no shorter wait is safe. Since [K2](1302-k2-a-restarted-node-forgets-the-roots.md), a start waits for every pool node, so dropping a long-dead witness from the set would gain nothing.
+
+Spin shows a stale page without `START_HEARS_THE_SET`, and also without `START_HEARS_EVERY_NODE`. In the second, only etcd records a write, and one node reads that root. etcd and the host's disk go back, and that node is silent. The nodes that answer hold what they would if it had been dead all along. The built-in etcd announces its restores, and has no such wait.
 
 ## Test
 

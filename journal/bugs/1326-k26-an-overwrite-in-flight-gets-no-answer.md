@@ -12,7 +12,7 @@ A change that closely follows another is committed without asking who is in reac
 
 ## Fix
 
-Open. None was tried. Undo such a change by a further commit, and then refuse it. That is safe only if no recovery can take the catalog that lacks the page.
+Open. Both witnesses may already hold a catalog without the page's old copy. If the host refused the write and then lost its disk, a page with two good copies would be lost. To undo the write first is itself a change that must count, and that takes the same third record. Spin shows a stale page for a refusal after the commit (`REFUSAL_BEFORE_COMMIT`), and for an answer on two witnesses (`DROP_ON_THREE`). So the write waits.
 
 ## Test
 

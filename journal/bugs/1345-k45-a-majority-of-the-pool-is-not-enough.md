@@ -12,7 +12,7 @@ A change needs three of the four witnesses, and only etcd can record that the fi
 
 ## Fix
 
-Open. None was tried. Use five witnesses where the pool has them, at the cost of one more message for each commit.
+Open, and not tried. Five witnesses would cover this case, at one more message for each commit, but a pool of eight would have the same wait with three nodes down. Counting fewer than a majority gives a stale page in Spin (`MAJORITY_OF_THE_SET`).
 
 ## Test
 

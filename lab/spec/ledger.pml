@@ -42,6 +42,9 @@
 #ifndef CUT_SHORT
 #define CUT_SHORT 0  /* Whether a start may end after its first commit. */
 #endif
+#ifndef WATCHED
+#define WATCHED 0  /* Whether the last node sees each root, as by rule 14. */
+#endif
 
 /* How often each of these may happen. */
 #ifndef WRITES
@@ -62,8 +65,14 @@
 #ifndef FAULTS
 #define FAULTS 0  /* Of pool nodes, one for each at most. */
 #endif
+#ifndef DRAINS
+#define DRAINS 0  /* In good order. A node that leaves by a fault hands nothing over. */
+#endif
 #ifndef UNNOTICED
 #define UNNOTICED 0  /* If not 0, only so many disks are lost, and nobody notices. */
+#endif
+#ifndef ALSO_NOTICED
+#define ALSO_NOTICED 0  /* Whether other disks may be lost all the same. */
 #endif
 
 /* -DWITHOUT=NAME takes one rule out. */
@@ -108,6 +117,11 @@
 #define ROLL_CALL_NAMES_THE_BOOT 39
 #define LEASE_NAMES_THE_BOOT 40
 #define OLD_DISK_KEEPS_A_GUESTS_PAGES 41
+#define DRAIN_HANDS_OVER_THE_HEAD 42
+#define START_FINDS_THE_HANDED_HEAD 43
+#define START_HEARS_EVERY_NODE 44
+#define START_READS_AGAIN_AFTER_A_DRAIN 45
+#define ORDER_BESIDE_A_LOST_MAJORITY 46
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -123,6 +137,13 @@
 #define NEVER 0
 #endif
 
+/* -DTRY=NAME shortens a wait in a way that was rejected. */
+#define ALL_NODES_BUT_ONE 1
+#define ONLY_THE_ROOTS_SET 2
+#ifndef TRY
+#define TRY 0
+#endif
+
 #define ALL ((1 << NODES) - 1)
 #define ONE(n) (1 << (n))
 #define SIZE(m) (((m) & 1) + ((m) >> 1 & 1) + ((m) >> 2 & 1) + ((m) >> 3 & 1) + ((m) >> 4 & 1))
@@ -134,13 +155,18 @@
 typedef Set { byte nodes; byte boots; byte disks }
 #define COPY_SET(a, b) a.nodes = b.nodes; a.boots = b.boots; a.disks = b.disks
 #define CLEAR_SET(a) a.nodes = 0; a.boots = 0; a.disks = 0
+#define IS_POOL_OF_TWO(set) (FIRST_SET == 3 && set.nodes == 3)
 #define QUORUM(set) (SIZE(set.nodes) / 2 + 1)
 
-typedef Head { byte number; byte change; byte catalog; byte floor; bit is_open_ended; bit machine }
+typedef Head {
+  byte number; byte change; byte catalog; byte floor; bit is_open_ended; bit machine;
+  byte stands_in_for  /* The last run before the recoveries, unless it is open-ended. */
+}
 #define COPY_HEAD(a, b) a.number = b.number; a.change = b.change; a.floor = b.floor; \
-  a.catalog = b.catalog; a.is_open_ended = b.is_open_ended; a.machine = b.machine
+  a.catalog = b.catalog; a.is_open_ended = b.is_open_ended; a.machine = b.machine; \
+  a.stands_in_for = b.stands_in_for
 #define CLEAR_HEAD(a) a.number = 0; a.change = 0; a.floor = 0; a.catalog = 0; \
-  a.is_open_ended = 0; a.machine = 0
+  a.is_open_ended = 0; a.machine = 0; a.stands_in_for = 0
 #define FIRST_HEAD(a) CLEAR_HEAD(a); a.number = FIRST(1); a.change = FIRST(1); a.floor = FIRST(1); \
   a.catalog = FIRST(1); a.is_open_ended = 1
 
@@ -163,7 +189,13 @@ byte root_epoch = 1; Set root_set; Head root_head; byte root_dropped; bit root_e
 /* The pool */
 Head heads[NODES + 1]; byte catalogs[NODES + 1]; byte fences[NODES + 1];
 byte listing;  /* The nodes whose catalogs list the slot. */
-byte rebooted, emptied, left;
+byte rebooted, emptied, left, drained;
+#if DRAINS
+Head handed[NODES]; byte handed_by[NODES];
+#define FORGET_HANDED(n) CLEAR_HEAD(handed[n]); handed_by[n] = 0
+#else
+#define FORGET_HANDED(n) skip
+#endif
 byte slot;     /* The version that it holds. */
 
 mtype = { off, reading, publishing, serving };
@@ -173,7 +205,8 @@ typedef Daemon {
   byte has_head; byte has_catalog;  /* By their receipts. */
   byte boots; byte disks;           /* In each node's last answer. */
   /* What a start has read. */
-  byte heard; Head top; byte catalog; bit is_listed; byte root_catalog; byte dropped; bit root_era
+  byte heard; Head top; byte catalog; bit is_listed; byte root_catalog; byte dropped; bit root_era;
+  byte handed_by
 }
 Daemon daemons[2]; Disk disks[2]; Disk copy;
 #define me daemons[d]
@@ -203,6 +236,8 @@ hidden byte i; hidden byte is_old; hidden byte kept; hidden byte is_kept_later;
 #define ACCEPTS(n) (n < NODES && !(left & ONE(n)) && \
   OBEYS(WITNESS_REFUSES_EARLIER_EPOCHS, fences[n % (NODES + 1)] <= me.epoch))
 #define ACCEPTING (ACCEPTS(0) | ACCEPTS(1) << 1 | ACCEPTS(2) << 2 | ACCEPTS(3) << 3 | ACCEPTS(4) << 4)
+#define ENDS_ROLL_CALL(set) (COUNTED(set, ACCEPTING & ~(me.boots ^ rebooted)) >= \
+  (IS_POOL_OF_TWO(set) -> 1 : NEEDED(set)))
 /* The last daemon needs no record, since nobody would read it. */
 #define IS_LAST (me.epoch > STARTS && !(RIVALS && ERA) && ERA != 4)
 #define AWAITS_ANNOUNCEMENT (ERA == 4 && has_gone_back && !era)
@@ -231,7 +266,8 @@ inline read_page() {
 inline commit(is_change) {
   disk.head.number++; me.has_head = 0;
   if
-  :: is_change -> disk.head.change = disk.head.number; disk.head.is_open_ended = 1; disk.is_recovered = 0
+  :: is_change -> disk.head.change = disk.head.number; disk.head.is_open_ended = 1; disk.is_recovered = 0;
+     disk.head.stands_in_for = 0
   :: else
   fi
 }
@@ -301,7 +337,10 @@ inline forget_late_swap() {
 inline write_root() {
   only_etcd_knew = only_etcd_knew ||
     (ERA == 2 && !(IS_MAJORITY(me.has_head) && SIZE(me.has_catalog) >= 2)) ||
-    (ERA == 3 && SIZE(me.has_catalog) < 2);
+    (ERA == 3 && SIZE(me.has_catalog) < 2 && !WATCHED);
+#if WATCHED
+  COPY_HEAD(heads[NODES - 1], disk.head);
+#endif
   if
   :: me.proposed.nodes != 0 -> COPY_SET(me.set, me.proposed); CLEAR_SET(me.proposed)
   :: else
@@ -341,7 +380,7 @@ inline restart() {
 
 inline forget_evidence(it) {
   it.heard = 0; CLEAR_HEAD(it.top); it.catalog = 0; it.is_listed = 0; it.root_catalog = 0; it.dropped = 0;
-  it.root_era = 0
+  it.root_era = 0; it.handed_by = 0
 }
 
 inline stop(it) {
@@ -379,6 +418,14 @@ inline fence_and_read(n) {
   :: heads[n].number > me.top.number -> COPY_HEAD(me.top, heads[n])
   :: else
   fi;
+#if DRAINS
+  me.handed_by = me.handed_by | handed_by[n];
+  i = (handed[n].floor > i -> handed[n].floor : i);
+  if
+  :: handed[n].number > me.top.number -> COPY_HEAD(me.top, handed[n])
+  :: else
+  fi;
+#endif
   if
   :: catalogs[n] > me.catalog -> me.catalog = catalogs[n]; me.is_listed = listing >> n & 1
   :: else
@@ -390,11 +437,19 @@ inline fence_and_read(n) {
   (HAS(ONLY_THE_SAME_BOOT_VOUCHES) -> ~(me.set.boots ^ me.boots) : ALL))
 #define HAS_HEARD(nodes_) (((nodes_) & ~me.heard & ~left) == 0)
 #define IS_NEW_ERA (me.root_era != me.era)
-#define HAS_HEARD_ENOUGH (IS_NEW_ERA && HAS(START_HEARS_ALL_IN_A_NEW_ERA) -> HAS_HEARD(ALL) : \
-  (VOUCHING + QUORUM(me.set) > SIZE(me.set.nodes) || HAS_HEARD(me.set.nodes)))
-#define LOST_WITNESSES SIZE(me.set.nodes & (left | (me.heard & (me.set.disks ^ me.disks))))
-#define HAS_LOST_A_MAJORITY (LOST_WITNESSES >= QUORUM(me.set))
-#define UNSURE (SIZE(me.set.nodes & (me.heard | left)) - VOUCHING + (me.set.nodes != ALL))
+#define LACKS_A_HANDED_HEAD (me.set.nodes & left & ~me.handed_by)
+#define HAS_HEARD_ENOUGH (TRY == ALL_NODES_BUT_ONE -> SIZE(me.heard | left) + 1 >= NODES : \
+  (TRY == ONLY_THE_ROOTS_SET -> HAS_HEARD(me.set.nodes) : \
+  (IS_NEW_ERA && HAS(START_HEARS_ALL_IN_A_NEW_ERA) -> HAS_HEARD(ALL) : \
+  ((VOUCHING + QUORUM(me.set) > SIZE(me.set.nodes) && OBEYS(FENCE_ON_TWO, !IS_POOL_OF_TWO(me.set))) || \
+   HAS_HEARD((LACKS_A_HANDED_HEAD && HAS(START_FINDS_THE_HANDED_HEAD) -> ALL : me.set.nodes))))))
+#define EMPTIED_WITNESSES (me.heard & (me.set.disks ^ me.disks))
+#define LOST_WITNESSES SIZE(me.set.nodes & (left | EMPTIED_WITNESSES))
+#define LOST_HEADS SIZE(me.set.nodes & (left & ~(me.handed_by & ~(me.set.disks ^ emptied)) | EMPTIED_WITNESSES))
+#define HAS_LOST_A_MAJORITY (LOST_HEADS >= QUORUM(me.set))
+/* The root names the first boots of the nodes outside its set. */
+#define UNSURE (SIZE(me.set.nodes & (me.heard | left)) - VOUCHING + \
+  ((ALL & ~me.set.nodes & (me.boots | left | ~me.heard)) != 0))
 #define IS_BEHIND (disk.head.number < me.top.number || disk.is_overtaken)
 #define HAS_LATER_WRITES (IS_BEHIND && disk.head.change > me.top.change)
 #define IS_RECOVERABLE (me.is_listed && (me.catalog > me.root_catalog || !(me.dropped & ONE(slot))))
@@ -412,10 +467,12 @@ inline judge(is_cut_short) {
   if
   :: ((ERA == 1 || ERA == 4) && IS_NEW_ERA && HAS(ORDER_AFTER_A_RESTORE)) ||
      ((ERA == 3 || IS_NEW_ERA) && is_old && UNSURE >= 2 && HAS(ORDER_FOR_AN_UNSURE_PAIR)) ||
-     ((ERA == 3 || IS_NEW_ERA) && !is_old && LOST_WITNESSES >= 2 && HAS(ORDER_AFTER_A_LOST_PAIR)) ||
+     ((ERA == 3 || IS_NEW_ERA) && !is_old && LOST_HEADS >= 2 && HAS(ORDER_AFTER_A_LOST_PAIR)) ||
      (!is_old && HAS_LOST_A_MAJORITY && HAS(ORDER_AFTER_A_LOST_MAJORITY)) ||
-     (LOST_WITNESSES + IS_NEW_ERA >= 3 && HAS(ORDER_AFTER_THREE_LOSSES)) ||
-     (HAS_LATER_WRITES && !me.top.is_open_ended && HAS(ORDER_FOR_OTHER_LAST_WRITES)) ||
+     ((IS_BEHIND -> LOST_WITNESSES : LOST_HEADS) + IS_NEW_ERA >= 3 && HAS(ORDER_AFTER_THREE_LOSSES)) ||
+     (IS_BEHIND && HAS_LOST_A_MAJORITY && SIZE(me.set.nodes) - VOUCHING >= 3 && HAS(ORDER_BESIDE_A_LOST_MAJORITY)) ||
+     (HAS_LATER_WRITES && !me.top.is_open_ended && me.top.stands_in_for != disk.head.number / 8 &&
+      HAS(ORDER_FOR_OTHER_LAST_WRITES)) ||
      (IS_BEHIND && !is_old && disk.dropped && me.catalog > me.top.catalog && HAS(ORDER_FOR_AN_UNNAMED_CATALOG)) ||
      (NODES > 0 && IS_BEHIND && me.catalog < me.top.floor && HAS(CATALOG_REACHES_THE_FLOOR)) ->
      assert(NEVER != AN_ORDER || !HAS_HEARD(ALL));
@@ -429,9 +486,10 @@ inline judge(is_cut_short) {
         CLEAR_DISK(disk); disk.is_recovered = 1;
         disk.version = (HAS(OLD_DISK_KEEPS_A_GUESTS_PAGES) -> kept : LOST);
         disk.head.change = me.top.change; disk.head.is_open_ended = me.top.is_open_ended;
+        disk.head.stands_in_for = (me.top.is_open_ended || me.top.stands_in_for -> me.top.stands_in_for : me.top.number / 8);
         if
         :: HAS_LOST_A_MAJORITY && HAS(BLIND_RECOVERY_NAMES_NO_CHANGE) ->
-           disk.head.change = 1; disk.head.is_open_ended = 0
+           disk.head.change = 1; disk.head.is_open_ended = 0; disk.head.stands_in_for = 0
         :: else
         fi;
         if
@@ -450,7 +508,7 @@ inline judge(is_cut_short) {
         :: else
         fi;
         disk.is_overtaken = is_cut_short && IS_BEHIND && HAS(DISK_NOTES_THE_CATCH_UP);
-        disk.head.is_open_ended = 0
+        disk.head.is_open_ended = 0; disk.head.stands_in_for = 0
      fi;
      other.has_lease = other.has_lease &&
        (is_cut_short || me.top.machine == d || !HAS(LEASE_ENDS_BEFORE_THE_FIRST_HEAD));
@@ -483,7 +541,8 @@ inline forget_records() {
 #define MAY_START (starts < STARTS)
 #define MAY_JUDGE (me.phase == reading && HAS_HEARD_ENOUGH && me.era == era && \
   OBEYS(RECOVERY_HEARS_ALL, ERA != 3 || !IS_BEHIND || HAS_HEARD(ALL)) && \
-  OBEYS(START_HEARS_THE_SET, ERA != 3 || IS_BEHIND || HAS_HEARD(me.set.nodes)) && \
+  OBEYS(START_HEARS_THE_SET, ERA != 3 || IS_BEHIND || \
+        HAS_HEARD((HAS(START_HEARS_EVERY_NODE) -> ALL : me.set.nodes))) && \
   OBEYS(FENCE_ON_TWO, NODES == 0 || SIZE(me.heard) >= 2))
 /* Either machine would do for another disk, so it goes to the one that does not run the latest daemon. */
 #define IS_SPARE (me.epoch < other.epoch || (me.epoch == other.epoch && d))
@@ -525,7 +584,7 @@ end:
   STEP(MAY_PROPOSE, propose(ALL & ~left & ~(NODES > 4 && left == 0)))
   /* Unless the announcement is late, the other rules must hold without this one. */
   STEP(IS_RECORDING && me.era != era && OBEYS(START_STAYS_IN_ITS_ERA, ERA != 4 || me.phase == serving) &&
-       (IS_MAJORITY(ACCEPTING & ~(me.boots ^ rebooted)) ||
+       ((ENDS_ROLL_CALL(me.set) && (!IN_DOUBT || ENDS_ROLL_CALL(me.proposed))) ||
        (NODES > 0 && (ACCEPTING | left) == ALL && SIZE(me.set.nodes & (left | (me.set.disks ^ emptied))) < 2)),
        me.era = era)
   STEP(me.phase == serving && !HAS(ROLL_CALL_NAMES_THE_BOOT) &&
@@ -550,15 +609,48 @@ end:
 }
 
 #define MAY_FAIL(n) (n < NODES && (starts < STARTS || RIVALS) && \
-  SIZE(rebooted | left) < FAULTS && !((rebooted | left) & ONE(n)))
+  SIZE(rebooted | left & ~drained) < FAULTS && !((rebooted | left) & ONE(n)))
 #define REBOOT(n) rebooted = rebooted | ONE(n)
 #define FAULTS_OF(n) \
   STEP(MAY_FAIL(n), REBOOT(n)) \
   STEP(MAY_FAIL(n) && unnoticed < UNNOTICED, REBOOT(n); unnoticed++; FIRST_HEAD(heads[n]); \
-       catalogs[n] = FIRST(1); listing = listing & ~ONE(n) | IN_POOL << n; fences[n] = 0) \
-  STEP(MAY_FAIL(n) && !UNNOTICED, REBOOT(n); emptied = emptied | ONE(n); CLEAR_HEAD(heads[n]); \
-       catalogs[n] = 0; listing = listing & ~ONE(n); fences[n] = 0) \
+       catalogs[n] = FIRST(1); listing = listing & ~ONE(n) | IN_POOL << n; fences[n] = 0; FORGET_HANDED(n)) \
+  STEP(MAY_FAIL(n) && (!UNNOTICED || ALSO_NOTICED), REBOOT(n); emptied = emptied | ONE(n); CLEAR_HEAD(heads[n]); \
+       catalogs[n] = 0; listing = listing & ~ONE(n); fences[n] = 0; FORGET_HANDED(n)) \
   STEP(MAY_FAIL(n) && !UNNOTICED && SIZE(left) + 2 < NODES, left = left | ONE(n))
+
+#if DRAINS
+inline hand_over(from, to) {
+  if
+  :: handed[from].number > handed[to].number -> COPY_HEAD(handed[to], handed[from])
+  :: else
+  fi;
+  if
+  :: heads[from].number > handed[to].number -> COPY_HEAD(handed[to], heads[from])
+  :: else
+  fi;
+  if
+  :: catalogs[from] > catalogs[to] ->
+     catalogs[to] = catalogs[from]; listing = listing & ~ONE(to) | (listing >> from & 1) << to
+  :: else
+  fi;
+  handed_by[to] = handed_by[to] | handed_by[from] | ONE(from)
+}
+
+inline drain(n, one, another) {
+  left = left | ONE(n); drained = drained | ONE(n);
+  if
+  :: HAS(START_READS_AGAIN_AFTER_A_DRAIN) -> daemons[0].heard = 0; daemons[1].heard = 0
+  :: else
+  fi;
+  if
+  :: HAS(DRAIN_HANDS_OVER_THE_HEAD) -> hand_over(n, one); hand_over(n, another)
+  :: else
+  fi; skip
+}
+#define DRAIN(n, one, another) \
+  STEP(SIZE(drained) < DRAINS && !(left & (ONE(n) | ONE(one) | ONE(another))), drain(n, one, another))
+#endif
 
 #define COPY_CATALOG(from, to) STEP(copies < COPIES && catalogs[from] > catalogs[to], \
   copies++; catalogs[to] = catalogs[from]; listing = listing & ~ONE(to) | (listing >> from & 1) << to)
@@ -591,6 +683,12 @@ end:
 #endif
 #if NODES > 4
   FAULTS_OF(4)
+#endif
+#if DRAINS
+  DRAIN(0, 1, 2)
+#endif
+#if DRAINS && NODES > 4
+  DRAIN(1, 3, 4) DRAIN(2, 3, 4)
 #endif
   STEP(late_epoch != 0,
        root_epoch = late_epoch; root_era = late_era; COPY_SET(root_set, late_set); COPY_HEAD(root_head, late_head);

@@ -2,7 +2,6 @@
 // page's version, so its pages need no such proof. A swap disk's do.
 #include <gmock/gmock.h>
 
-#include "sim/run/test_known_bug.h"
 #include "sim/run/test_reboot_story.h"
 #include "sim/run/test_rivals.h"
 
@@ -95,12 +94,10 @@ TEST(RootThatOneNodeSaw, ExposesTheDiskThoughThatNodeHasRestarted) {
 }
 
 TEST(RootThatOneNodeSaw, ExposesTheDiskThoughThatNodeIsCutOff) {
-  expect_known_bug("K2", "a stale page", [] {
-    SeenByOneNode run;
-    run.world.fabric.cut(run.first.computer.port, run.fifth->computer().port);
-    run.world.loop.at(run.world.now() + 20s, [&] { run.world.fabric.mend_all(); });
-    run.expect_no_stale_page();
-  });
+  SeenByOneNode run;
+  run.world.fabric.cut(run.first.computer.port, run.fifth->computer().port);
+  run.world.loop.at(run.world.now() + 20s, [&] { run.world.fabric.mend_all(); });
+  run.expect_no_stale_page();
 }
 
 }  // namespace

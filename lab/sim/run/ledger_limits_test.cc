@@ -97,12 +97,53 @@ TEST(LedgerLimits, ADrainedWitnessStillExposesAnOldDisk) {
 }
 
 TEST(LedgerLimits, NorIsItsRecordLostIfItIsSwitchedOff) {
-  expect_known_bug("K4", "page [0-9]+ holds [0-9]+, not", [] {
-    Outage run(3);
-    drain_the_only_record(run);
-    run.pool[2].kill();
-    if (run.comes_up()) run.read_all(run.host);
-  });
+  Outage run(3);
+  drain_the_only_record(run);
+  run.pool[2].kill();
+  run.expect_every_page();
+}
+
+// Three witnesses record a write, and etcd does not. All three drain and are switched off.
+TEST(LedgerLimits, DrainedWitnessesPassTheirRecordOn) {
+  for (const size_t drains : {3, 5}) {
+    Outage run(drains + 3);
+    const std::vector<PoolActor*> nodes = run.pool_by_role();
+    for (PoolActor* node : nodes | std::views::drop(3))
+      run.world.fabric.cut(run.host.computer.port, node->computer.port);
+    run.host.computer.etcd.cut_off = true;
+    const Image old = run.host.computer.disk.durable();
+    ASSERT_TRUE(run.saves_a_local_page());
+    run.put_host_disk(old);
+    run.host.computer.etcd.cut_off = false;
+    run.world.fabric.mend_all();
+    for (PoolActor* node : nodes | std::views::take(drains)) {
+      run.drain(*node);
+      node->kill();
+    }
+    for (PoolActor* node : nodes | std::views::drop(drains)) {
+      node->lose_power();
+      node->start();
+    }
+    if (!run.comes_up()) ASSERT_TRUE(run.host.daemon->override_start(pb::TRUST_CATALOG));
+    run.expect_every_page();
+  }
+}
+
+// Three witnesses record a drop. Two lose their disks, and the third goes back by a moment.
+TEST(LedgerLimits, ARebootedWitnessIsNotBelievedBesideALostMajority) {
+  Outage run(3);
+  run.world.etcd.down = true;
+  const Image nodes_disk = run.pool[2].computer.disk.durable();
+  ASSERT_TRUE(run.saves(run.page_that(&PageLocation::in_pool)));
+  run.put_host_disk({});
+  for (PoolActor& node : run.pool) {
+    node.lose_power();
+    node.computer.disk.restore(&node == &run.pool[2] ? nodes_disk : Image());
+    node.start();
+  }
+  run.world.etcd.down = false;
+  ASSERT_FALSE(run.comes_up()) << "it goes by a catalog from before the overwrite";
+  EXPECT_EQ(run.host.daemon->status().remedy(), pb::DISCARD_PAGES);
 }
 
 // The pool has had no fault, and no page has changed since the backup.
@@ -148,8 +189,16 @@ struct WitnessGoesBack : Outage {
 };
 
 TEST(LedgerLimits, AHostRecoversAfterAColdStartIfThreeWitnessesOfFourVouch) {
-  expect_known_bug("K17", "the host waits for an operator",
-                   [] { WitnessGoesBack().expect_every_page(); });
+  WitnessGoesBack().expect_every_page();
+}
+
+TEST(LedgerLimits, ButNotIfTheFifthNodeHasRebootedToo) {
+  WitnessGoesBack run;
+  PoolActor& fifth = *run.pool_by_role()[4];
+  fifth.lose_power();
+  fifth.start();
+  ASSERT_FALSE(run.comes_up());
+  EXPECT_EQ(run.host.daemon->status().remedy(), pb::DISCARD_PAGES);
 }
 
 TEST(LedgerLimits, TrustingTheCatalogAfterThatColdStartReturnsEveryPoolPage) {
@@ -164,13 +213,11 @@ TEST(LedgerLimits, TrustingTheCatalogAfterThatColdStartReturnsEveryPoolPage) {
 }
 
 TEST(LedgerLimits, AHostStartsAfterMostOfItsWitnessesHaveDrained) {
-  expect_known_bug("K18", "the host waits for an operator", [] {
-    Outage run(6);
-    const std::vector<PoolActor*> nodes = run.pool_by_role();
-    run.host.lose_power();
-    for (const size_t i : {0, 1, 2}) run.drain(*nodes[i]);
-    run.expect_every_page();
-  });
+  Outage run(6);
+  const std::vector<PoolActor*> nodes = run.pool_by_role();
+  run.host.lose_power();
+  for (const size_t i : {0, 1, 2}) run.drain(*nodes[i]);
+  run.expect_every_page();
 }
 
 TEST(LedgerLimits, WithAnExternalEtcdAHostRebootsBesideOneDeadWitness) {
@@ -184,14 +231,12 @@ TEST(LedgerLimits, WithAnExternalEtcdAHostRebootsBesideOneDeadWitness) {
 }
 
 TEST(LedgerLimits, ASwapDiskOutlastsAColdStartOfEtcdBesideHalfAPoolOfTwo) {
-  expect_known_bug("K21", kRefused, [] {
-    Outage run(2);
-    run.pool[1].lose_power();
-    ASSERT_TRUE(run.saves_a_local_page());
-    run.world.etcd.begin_era(EraCause::cold_start);
-    run.world.run_for(40s);
-    EXPECT_TRUE(run.saves_a_local_page()) << kRefused;
-  });
+  Outage run(2);
+  run.pool[1].lose_power();
+  ASSERT_TRUE(run.saves_a_local_page());
+  run.world.etcd.begin_era(EraCause::cold_start);
+  run.world.run_for(40s);
+  EXPECT_TRUE(run.saves_a_local_page()) << kRefused;
 }
 
 TEST(LedgerLimits, ASwapDiskOutlastsARebootOfEtcdAndOneWitnessBesideADeadOne) {

@@ -75,6 +75,9 @@ struct Snapshot : RebootStory {
   void expect_to_be_found_out() {
     reach(*this, true);
     ASSERT_TRUE(world.run_until([&] { return !host.runs(); }, 20s)) << "it goes on serving";
+    expect_to_need_an_order();
+  }
+  void expect_to_need_an_order() {
     ASSERT_FALSE(comes_up());
     EXPECT_THAT(waiting_for(), testing::HasSubstr("has served from an old copy"));
   }
@@ -106,8 +109,8 @@ TEST(DaemonThatIsPutBack, IsFoundOutThoughItReachesAWitnessThatMissedTheChange) 
   for (const Knows knows : {Knows::etcd, Knows::witness}) {
     Snapshot story(knows, Reaches::another_witness);
     story.swap_out_in_silence();
-    story.restart();
-    story.expect_to_be_found_out();
+    story.restart();  // That witness may have read the root by now.
+    story.host.serves() ? story.expect_to_be_found_out() : story.expect_to_need_an_order();
   }
 }
 

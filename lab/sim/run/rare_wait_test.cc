@@ -7,29 +7,27 @@ namespace tierswap::sim {
 namespace {
 
 // A start records that its disk has served without later writes, and a recovery passes that on. It
-// does not say that this was the very disk that now comes back.
+// also says that this was the very disk that now comes back.
 TEST(RareWait, ADiskComesBackWithAnUnrecordedFirstWrite) {
-  expect_known_bug("W1", "other last writes", [] {
-    Script script;
-    const PageNo page = script.pages_where(&PageLocation::is_local).front();
-    script.host.kill();
-    script.heal_and_read();
-    Computer& computer = script.host.computer();
-    {
-      Scope writing;
-      writing.spawn([](Task<Result<>> write) -> Task<> { co_await write; }(script.write(page)));
-      ASSERT_TRUE(script.world.run_until(
-          [&] { return !computer.rollback_marker.counter->is_unchanged(); }, 1s));
-    }
-    script.cut_host_off_both_ways();
-    const Image own = computer.disk.durable();
-    script.replace_disk(script.host);
-    computer.port.reset_connections();
-    script.world.fabric.mend_all();
-    ASSERT_TRUE(script.host_comes_back());
-    script.replace_disk(script.host, own);
-    EXPECT_TRUE(script.host_comes_back()) << script.host.waiting_for();
-  });
+  Script script;
+  const PageNo page = script.pages_where(&PageLocation::is_local).front();
+  script.host.kill();
+  script.heal_and_read();
+  Computer& computer = script.host.computer();
+  {
+    Scope writing;
+    writing.spawn([](Task<Result<>> write) -> Task<> { co_await write; }(script.write(page)));
+    ASSERT_TRUE(script.world.run_until(
+        [&] { return !computer.rollback_marker.counter->is_unchanged(); }, 1s));
+  }
+  script.cut_host_off_both_ways();
+  const Image own = computer.disk.durable();
+  script.replace_disk(script.host);
+  computer.port.reset_connections();
+  script.world.fabric.mend_all();
+  ASSERT_TRUE(script.host_comes_back());
+  script.replace_disk(script.host, own);
+  EXPECT_TRUE(script.host_comes_back()) << script.host.waiting_for();
 }
 
 // A recovered host deletes no segment until its first change, since its own disk may come back.

@@ -1,5 +1,6 @@
 #include "host/ledger/ledger.h"
 
+#include "format/bequest.h"
 #include "format/manifest.h"
 #include "host/lease/tuning.h"
 #include "host/ledger/timeline.h"
@@ -76,6 +77,7 @@ uint64_t Ledger::update_head() {
     *head_.mutable_witness_set() = set;
     *head_.mutable_catalog() = encode(catalog);
     *head_.mutable_recovered_from() = index_.start_state().recovered_from();
+    head_.set_stands_in_for(counter.is_unchanged() ? index_.start_state().stands_in_for() : 0);
     head_.set_boot(std::to_underlying(owner_.machine.boot));
     sealed_head_ = seal_head(owner_, head_);
   }
@@ -117,10 +119,15 @@ bool Ledger::admits(PoolNodeId node, const pb::LedgerCopy& copy) {
   const Result<pb::LedgerHead> head = open_copy(machine_.signer, owner_, node, copy);
   const auto is_lost =
       std::bind_front(&Ledger::is_from_lost_future, this, HeadPlace{.is_root = true});
-  const bool is_disk_old = head && (is_from_lost_future({.node = node}, *head) ||
-                                    std::ranges::any_of(open_root_heads(owner_, copy), is_lost));
+  const std::optional<pb::LedgerHead> bequeathed = open_bequest(owner_, copy);
+  const bool is_disk_old =
+      head &&
+      (is_from_lost_future({.node = node}, *head) ||
+       std::ranges::any_of(open_root_heads(owner_, copy), is_lost) ||
+       (bequeathed && fork_from(*bequeathed, {}, index_.start_state(), index_writer_.counter())));
   if (is_disk_old) on_superseded_(true);
-  return head && !is_disk_old;
+  // No successor need fence a witness that has drained, so its answer must renew no lease.
+  return head && !is_disk_old && !speaks_for(copy.bequest(), copy.witness());
 }
 
 bool Ledger::is_from_lost_future(HeadPlace place, const pb::LedgerHead& head) {

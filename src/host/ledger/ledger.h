@@ -31,7 +31,8 @@ class Ledger {
   // catalog yet.
   Task<> begin_recording(pb::Manifest manifest);
   Task<> await_first_catalog();
-  void begin_writing_root(std::optional<uint64_t> heard_era);  // In which the start heard the pool.
+  // The start has heard those nodes, and the pool in that era.
+  void begin_writing_root(std::optional<uint64_t> heard_era, std::vector<pb::Witness> heard);
   Task<> await_first_root();
 
   // ---- Changes ----
@@ -131,6 +132,7 @@ class Ledger {
   bool owes_roll_call(const StoredRoot& stored) const;
   bool has_heard_pool(const pb::Era& era);
   pb::LedgerRoot make_root(const pb::LedgerRoot& former);
+  void name_bystanders(pb::LedgerRoot& root, const pb::LedgerRoot& former) const;
   Task<> save_sets();
   Task<> restore_loop();
 
@@ -167,6 +169,7 @@ class Ledger {
 
   std::optional<StoredRoot> root_;  // Empty after a failure.
   std::optional<uint64_t> heard_era_;
+  std::vector<pb::Witness> heard_at_start_;
   std::optional<RollCall> roll_call_;
   std::string restore_waits_for_;
   std::optional<uint64_t> made_up_for_;  // The restore for which `on_restore` has succeeded.

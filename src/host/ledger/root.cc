@@ -158,6 +158,12 @@ Result<pb::LedgerHead> open_copy(Signer& signer, const LedgerOwner& owner, PoolN
   return signer.unusable_answers.note(node_name(node), std::move(opened));
 }
 
+std::optional<pb::LedgerHead> open_bequest(const LedgerOwner& owner, const pb::LedgerCopy& copy) {
+  pb::LedgerHead head;
+  if (!copy.has_bequest() || !open_head(owner, copy.bequest().head(), head)) return {};
+  return head;
+}
+
 std::vector<pb::LedgerHead> open_root_heads(const LedgerOwner& owner, const pb::LedgerCopy& copy) {
   std::vector<pb::LedgerHead> heads;
   for (const pb::SealedHead& sealed : copy.root_heads()) {

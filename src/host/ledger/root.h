@@ -47,6 +47,8 @@ Result<pb::LedgerHead> open_copy(Signer& signer, const LedgerOwner& owner, PoolN
                                  const pb::LedgerCopy& copy);
 // The heads that the node has seen in etcd. It cannot check them, so forged ones are just left out.
 std::vector<pb::LedgerHead> open_root_heads(const LedgerOwner& owner, const pb::LedgerCopy& copy);
+// Nothing if the node shows no bequest, or a forged one.
+std::optional<pb::LedgerHead> open_bequest(const LedgerOwner& owner, const pb::LedgerCopy& copy);
 
 // Such a head names no witnesses. Its evidence may be on any majority of the pool.
 inline bool is_legacy(const pb::LedgerHead& head) {

@@ -7,7 +7,8 @@
 
 namespace tierswap {
 
-void Ledger::begin_writing_root(std::optional<uint64_t> heard_era) {
+void Ledger::begin_writing_root(std::optional<uint64_t> heard_era, std::vector<pb::Witness> heard) {
+  heard_at_start_ = std::move(heard);
   heard_era_ = heard_era;
   scope_.spawn(root_loop());
   scope_.spawn(restore_loop());
@@ -154,7 +155,7 @@ bool Ledger::has_heard_pool(const pb::Era& era) {
   RollCall& call = *roll_call_;
   const std::vector<PoolNodeId> unheard = witnesses_.unheard_since(call.began);
   call.needs_order = false;
-  if (call.has_order || witnesses_.marks_of(Quorum::majority).asked_at >= call.began) return true;
+  if (call.has_order || witnesses_.marks_of(Quorum::roll_call).asked_at >= call.began) return true;
   if (is_without_pool()) {
     if (era.is_new_cluster() || index_.start_state().confirmed_after() == era.restore())
       return true;
@@ -208,6 +209,7 @@ pb::LedgerRoot Ledger::make_root(const pb::LedgerRoot& former) {
   root.set_issued_in(index_.start_state().confirmed_after());
   *root.mutable_set() = witnesses_.latest();
   *root.mutable_head() = head_;
+  name_bystanders(root, former);
   for (const auto& [page, version] : index_.drops().those_that_fit()) {
     // A catch-up that undoes a write takes the dropped copy back.
     const VmState* vm = index_.find(page.vm);
@@ -216,6 +218,20 @@ pb::LedgerRoot Ledger::make_root(const pb::LedgerRoot& former) {
       root.add_dropped_versions(std::to_underlying(version));
   }
   return root;
+}
+
+void Ledger::name_bystanders(pb::LedgerRoot& root, const pb::LedgerRoot& former) const {
+  std::map<uint32_t, uint64_t> boots;
+  for (const pb::Witness& node : former.bystanders()) boots[node.node()] = node.boot();
+  for (const pb::Witness& node : heard_at_start_) boots[node.node()] = node.boot();
+  for (const pb::Witness& node : root.set().witnesses()) boots.erase(node.node());
+  for (const auto& [node, boot] : boots) {
+    if (!links_.find(PoolNodeId{node}) || root.bystanders_size() == tuning::kMaxBystanders)
+      continue;
+    pb::Witness& named = *root.add_bystanders();
+    named.set_node(node);
+    named.set_boot(boot);
+  }
 }
 
 Task<> Ledger::save_sets() {

@@ -4,6 +4,7 @@
 
 #include "format/serial.h"
 #include "host/index/tuning.h"
+#include "host/ledger/tuning.h"
 #include "registry/signatures.h"
 #include "sim/computer.h"
 
@@ -41,6 +42,11 @@ TEST_F(LedgerRoot, TheLargestFitsASwapTwice) {
     witness.set_node(node);
     witness.set_boot(1);
     witness.set_disk(1);
+  }
+  for (int node = 0; node < tuning::kMaxBystanders; ++node) {
+    pb::Witness& bystander = *root.add_bystanders();
+    bystander.set_node(kMaxPoolNodeNumbers);
+    bystander.set_boot(1);
   }
   root.mutable_dropped_versions()->Resize(tuning::kMaxOpenDrops, UINT64_MAX);
   write(root);

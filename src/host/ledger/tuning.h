@@ -9,6 +9,8 @@ namespace tierswap::tuning {
 constexpr size_t kWitnessesPerHost = 4;
 // The witnesses that must have a catalog without a page's pool copy, unless etcd stands in.
 constexpr size_t kWitnessesPerDrop = 3;
+// The root names so many other nodes, which is enough for a pool of 20.
+constexpr int kMaxBystanders = 16;
 // A witness that fails is replaced after this long, or at once if fewer than three are left. Its
 // successor needs the whole catalog, so the restart of a daemon should not cause that.
 constexpr Duration kReplaceWitnessAfter = 5s;

@@ -47,7 +47,9 @@ auto WitnessGroup::reached_by(Quorum quorum, Value value) const {
     }
     const size_t needed = quorum == Quorum::any_two ? 2
                           : quorum == Quorum::three ? tuning::kWitnessesPerDrop
-                                                    : set.witnesses().size() / 2 + 1;
+                          : quorum == Quorum::roll_call && set.is_pool_of_two()
+                              ? 1
+                              : set.witnesses().size() / 2 + 1;
     std::ranges::sort(values, std::greater());
     return values.size() < needed ? lowest<T>() : values[needed - 1];
   };
@@ -122,7 +124,9 @@ std::optional<pb::WitnessSet> WitnessGroup::better_set() {
     const pb::Witness* named = find_in(present, PoolNodeId{witness.node()});
     return named && named->boot() == witness.boot();
   };
-  const bool is_same = set.witnesses_size() == present.witnesses_size() &&
+  set.set_is_pool_of_two(links_.all().size() == 2);
+  const bool is_same = set.is_pool_of_two() == present.is_pool_of_two() &&
+                       set.witnesses_size() == present.witnesses_size() &&
                        std::ranges::all_of(set.witnesses(), is_present);
   if (is_same || set.witnesses_size() < 2) return {};
   return set;

@@ -12,9 +12,10 @@ namespace tierswap {
 class WitnessGroup {
  public:
   enum class Quorum : uint8_t {
-    any_two,   // Of all the nodes, in whatever boot.
-    majority,  // Of the set.
-    three,     // Likewise.
+    any_two,    // Of all the nodes, in whatever boot.
+    majority,   // Of the set.
+    three,      // Likewise.
+    roll_call,  // A majority, or one in a pool of two: FENCE_ON_TWO.
   };
 
   WitnessGroup(Loop& loop, PoolLinks& links, WitnessLink::Source source,

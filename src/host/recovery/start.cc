@@ -186,6 +186,9 @@ Task<Result<StartPlan>> Start::run() {
     plan.is_trusted = verdict.action != Action::recover &&
                       (overruled_.contains(Obstacle::etcd) || overruled_.contains(Obstacle::pool));
     plan.is_known_to_pool = !survey_.manifests().empty();
+    for (const auto& [node, answer] : evidence->members) {
+      if (answer && answer->witness.boot() != 0) plan.heard.push_back(answer->witness);
+    }
     if (verdict.action == Action::resume && !epoch_) {
       // Another copy of this disk that restarts must not get the same epoch.
       const uint32_t step = 1 + machine_.loop.random() % tuning::kMaxEpochStep;
@@ -227,8 +230,14 @@ Result<Evidence> Start::gather() {
   const auto note = [&](CommitCounter counter) { synced.insert({counter, counter.last_change()}); };
   if (marker) note(*marker);
   if (evidence.etcd) note(decode(evidence.etcd->root.head().counter()));
+  const auto note_heads = [&](const Evidence::Answer& answer) {
+    note(decode(answer.head.counter()));
+    note(decode(answer.bequeathed_head.counter()));
+    for (const pb::LedgerHead& head : answer.root_heads) note(decode(head.counter()));
+  };
+  std::ranges::for_each(evidence.drained, note_heads);
   for (const auto& [node, answer] : evidence.members) {
-    if (answer) note(decode(answer->head.counter()));
+    if (answer) note_heads(*answer);
   }
   for (const CommitCounter counter : synced) {
     if (const Result<> intact = journal_.note_synced(counter); !intact) return fail(intact);

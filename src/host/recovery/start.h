@@ -14,6 +14,7 @@ struct StartPlan {
   Epoch epoch{};
   bool is_trusted = false;  // An operator has let it go on without etcd or without the pool.
   bool is_known_to_pool = false;
+  std::vector<pb::Witness> heard;
   // The rest is empty for a start that resumes.
   pb::Era era;
   Serial witness_set;

@@ -24,11 +24,15 @@ void Survey::begin_again(std::optional<Epoch> fence) {
   fence_ = fence ? sign_epoch(machine_.signer, *fence) : pb::HostSignature();
   began_ = machine_.loop.now();
   root_.reset();
+  ask_again();
+  reading_.emplace().spawn(registry_loop());
+}
+
+void Survey::ask_again() {
   for (auto& [id, node] : nodes_) {
     node.answer.reset();
     node.asking.emplace().spawn(ask(id, node));
   }
-  reading_.emplace().spawn(registry_loop());
 }
 
 void Survey::add_to(Evidence& evidence) const {
@@ -87,6 +91,7 @@ void Survey::note_member(const pb::PoolMember& member, bool is_authority) {
   }
   if (noted.state() == pb::PoolMember::LEFT) {
     nodes_.erase(id);
+    ask_again();  // START_READS_AGAIN_AFTER_A_DRAIN
     if (noted.retired() || noted.address().empty()) return;
   }
   if (const auto [node, is_added] = nodes_.try_emplace(id, machine_, noted); is_added)
@@ -142,6 +147,10 @@ Task<> Survey::ask(PoolNodeId id, Node& node) {
                    .fence = Epoch{copy.fence().epoch()},
                    .has_segments = copy.has_segments(),
                    .has_manifest = decode(copy.manifest().number()) != Serial{}};
+    if (auto bequeathed = open_bequest(owner_, copy)) {
+      node.answer->bequeathed_head = std::move(*bequeathed);
+      node.answer->bequest = copy.bequest();
+    }
     for (const pb::PoolMember& member : copy.members()) note_member(member, false);
     changed_.notify();
   }

@@ -42,6 +42,7 @@ class Survey {
   };
 
   void note_member(const pb::PoolMember& member, bool is_authority);
+  void ask_again();
   pb::Request request() const;
   Task<> registry_loop();
   Task<> ask(PoolNodeId id, Node& node);

@@ -1,5 +1,6 @@
 #include "host/recovery/verdict.h"
 
+#include "format/bequest.h"
 #include "format/serial.h"
 #include "host/ledger/timeline.h"
 #include "host/ledger/tuning.h"
@@ -31,10 +32,13 @@ struct Findings {
   // Of the root's set.
   std::vector<PoolNodeId> silent_witnesses;
   size_t witnesses = 0;
+  bool is_pool_of_two = false;
   size_t vouching = 0;
   size_t lost = 0;
-  size_t left = 0;  // These are among the lost.
+  size_t left = 0;        // These are among the lost.
+  size_t bequeathed = 0;  // And these among those that have left.
 
+  size_t lost_heads() const { return lost - bequeathed; }
   size_t majority() const { return witnesses / 2 + 1; }
 };
 
@@ -59,6 +63,7 @@ void add_head(Findings& found, const Evidence::Disk& disk, const pb::LedgerHead&
 }
 
 void count_witnesses(Findings& found, const Evidence& evidence, const pb::WitnessSet& set) {
+  found.is_pool_of_two = set.is_pool_of_two();
   for (const pb::Witness& named : set.witnesses()) {
     const PoolNodeId node{named.node()};
     const auto member = evidence.members.find(node);
@@ -70,6 +75,9 @@ void count_witnesses(Findings& found, const Evidence& evidence, const pb::Witnes
     } else if (evidence.left.contains(node)) {
       ++found.lost;
       ++found.left;
+      found.bequeathed += std::ranges::any_of(evidence.members, [&](const auto& heir) {
+        return heir.second && speaks_for(heir.second->bequest, named);
+      });
     } else {
       found.silent_witnesses.push_back(node);
     }
@@ -85,6 +93,8 @@ Findings sum_up(const Evidence& evidence) {
   const auto add_heads = [&](const Evidence::Answer& answer) {
     add_head(found, evidence.disk, answer.head, {.node = PoolNodeId{answer.witness.node()}});
     last_set = std::max(last_set, decode(answer.head.witness_set()));
+    add_head(found, evidence.disk, answer.bequeathed_head, {});
+    last_set = std::max(last_set, decode(answer.bequeathed_head.witness_set()));
     for (const pb::LedgerHead& head : answer.root_heads) {
       add_head(found, evidence.disk, head, {.is_root = true});
       last_set = std::max(last_set, decode(head.witness_set()));
@@ -151,9 +161,13 @@ std::optional<std::vector<PoolNodeId>> awaited_nodes(const Evidence& evidence,
   if (found.is_root_current && !is_restored) {
     // An external etcd may have forgotten that it stood in for a majority.
     const bool is_enough = !evidence.has_external_etcd &&
-                           found.vouching + found.majority() > found.witnesses && answered >= 2;
-    if (is_enough || found.silent_witnesses.empty()) return {};
-    return found.silent_witnesses;
+                           found.vouching + found.majority() > found.witnesses && answered >= 2 &&
+                           !found.is_pool_of_two;  // FENCE_ON_TWO
+    // START_FINDS_THE_HANDED_HEAD
+    const auto& silent =
+        found.left > found.bequeathed ? found.silent_members : found.silent_witnesses;
+    if (is_enough || silent.empty()) return {};
+    return silent;
   }
   if (evidence.has_pool && members < 2) return std::vector<PoolNodeId>();
   // Segments alone may have come from a peer that their node does not list.
@@ -190,12 +204,33 @@ bool may_hold_lease(const HostMachine& own, const pb::LedgerHead& head) {
   return differs(head.counter().machine(), own.id) || differs(head.boot(), own.boot);
 }
 
+// Whether each node outside the set has run without a break since before the root was written. One
+// that has left may have done so since.
+bool do_bystanders_vouch(const Evidence& evidence) {
+  if (!evidence.etcd) return false;
+  const pb::LedgerRoot& root = evidence.etcd->root;
+  std::set<PoolNodeId> named;
+  for (const pb::Witness& witness : root.set().witnesses())
+    named.emplace(PoolNodeId{witness.node()});
+  for (const pb::Witness& bystander : root.bystanders()) {
+    const auto member = evidence.members.find(PoolNodeId{bystander.node()});
+    if (member == evidence.members.end()) return false;
+    const std::optional<Evidence::Answer>& answer = member->second;
+    if (!answer || answer->witness.boot() != bystander.boot()) return false;
+    named.insert(member->first);
+  }
+  return std::ranges::includes(named, evidence.left) &&
+         std::ranges::includes(named, evidence.members | std::views::keys);
+}
+
 // If the root is not believed, the newest catalog may have been on any two nodes. A set that the
 // host has kept for long shows in its witnesses' heads, so the nodes outside it count as one.
 bool may_have_lost_a_pair(const Evidence& evidence, const Findings& found) {
   const size_t others = evidence.members.size() - (found.witnesses - found.left);
   const bool is_set_old = found.has_later_set || found.witnesses == 0;
-  return found.witnesses - found.vouching + (is_set_old ? others : others > 0) >= 2;
+  return found.witnesses - found.vouching +
+             (is_set_old ? others : others > 0 && !do_bystanders_vouch(evidence)) >=
+         2;
 }
 
 Verdict::Doubt doubt_about_catalog(const Findings& found, bool is_restored) {
@@ -204,6 +239,10 @@ Verdict::Doubt doubt_about_catalog(const Findings& found, bool is_restored) {
   // Its set may be so old that its losses mean nothing.
   if (is_restored || found.catalog < found.forgotten_catalog) return restore;
   if (found.lost + !found.is_root_current >= tuning::kWitnessesPerDrop) return lost;
+  // ORDER_BESIDE_A_LOST_MAJORITY
+  if (found.lost_heads() >= found.majority() &&
+      found.witnesses - found.vouching >= tuning::kWitnessesPerDrop)
+    return lost;
   return is_legacy(found.top) ? upgrade : none;
 }
 
@@ -233,7 +272,10 @@ Verdict judge(const Evidence& evidence) {
   // How far the host has got, and where that leaves this disk.
   CommitCounter reached = decode(found.top.counter());
   bool is_open_ended = found.top.is_open_ended() || !reached.is_unchanged();
+  Epoch last_served{found.top.stands_in_for() != 0 ? found.top.stands_in_for()
+                                                   : found.top.number().epoch()};
   if (disk.marker && *disk.marker > reached) {
+    if (disk.marker->incarnation != reached.incarnation) last_served = {};
     reached = *disk.marker;
     is_open_ended |= !reached.is_unchanged();
   }
@@ -249,6 +291,8 @@ Verdict judge(const Evidence& evidence) {
   verdict.action = is_old ? Action::recover : is_behind ? Action::catch_up : Action::reboot;
   verdict.last_change = is_old ? reached.last_change() : disk.counter.last_change();
   verdict.is_open_ended = is_old ? is_open_ended : is_recovered && disk.state.is_open_ended();
+  if (is_old ? !is_open_ended && !found.fork : is_recovered)
+    verdict.stands_in_for = is_old ? last_served : Epoch{disk.state.stands_in_for()};
 
   verdict.is_mixed = found.fork ? found.last_own_epoch > found.fork : disk.state.is_mixed();
 
@@ -259,7 +303,7 @@ Verdict judge(const Evidence& evidence) {
       evidence.etcd && !(is_new_host && era.is_new_cluster()) &&
       (is_restored_since(evidence.etcd->record.roll_call(), era) ||
        (!is_blank && !is_old && disk.state.confirmed_after() != era.restore()));
-  const auto awaited = awaited_nodes(evidence, found, is_new_host, is_restored);
+  auto awaited = awaited_nodes(evidence, found, is_new_host, is_restored);
 
   const bool marker_vouches = disk.is_own_marker && !is_behind && !is_old &&
                               !is_unfinished(disk.state) &&
@@ -270,6 +314,9 @@ Verdict judge(const Evidence& evidence) {
     return verdict;
   }
 
+  // START_HEARS_EVERY_NODE: any of them may have seen a root that an external etcd has forgotten.
+  if (evidence.has_external_etcd && !is_new_host && !found.silent_members.empty())
+    awaited = found.silent_members;
   // A disk that is behind would delete the pages that were moved, unless it catches up first.
   const bool is_trusted =
       !is_old && !is_blank && !is_behind && evidence.is_late &&
@@ -302,7 +349,7 @@ Verdict judge(const Evidence& evidence) {
   verdict.may_have_rival = !evidence.machine.takes_over && !is_new_host &&
                            ((has_lower_counter && may_hold_lease(evidence.machine, root.head())) ||
                             (!has_pool && !is_of_era(evidence.etcd->record.roll_call(), era)));
-  const bool has_lost_majority = found.lost >= found.majority();
+  const bool has_lost_majority = found.lost_heads() >= found.majority();
   if (verdict.action != Action::reboot && has_pool) {
     verdict.doubt =
         verdict.is_mixed ? Verdict::Doubt::mixed : doubt_about_catalog(found, is_restored);
@@ -325,6 +372,7 @@ Verdict judge(const Evidence& evidence) {
     if (has_lost_majority || (is_blind && disk.counter >= reached)) {
       verdict.last_change = kUnknownChange;
       verdict.is_open_ended = false;
+      verdict.stands_in_for = {};
     }
     // Without a pool, nothing keeps a restored etcd from issuing an incarnation again. So a backup
     // from before that can outrank the disk that has served since.
@@ -334,6 +382,9 @@ Verdict judge(const Evidence& evidence) {
   }
 
   const bool has_later_writes = disk.counter.last_change() > reached.last_change();
+  // Only disks without local pages have served since this one made them.
+  is_open_ended |= found.top.stands_in_for() != 0 &&
+                   last_served == make_epoch(disk.counter.incarnation, disk.state.boot());
   const bool is_catalog_unsure =
       verdict.doubt != Verdict::Doubt::none || found.catalog > decode(found.top.catalog());
   if (is_trusted || is_blocked_by(Obstacle::restore, is_restored && !is_blank) ||
@@ -341,7 +392,7 @@ Verdict judge(const Evidence& evidence) {
       is_blocked_by(Obstacle::maybe_not_new,
                     is_restored && !has_pool && evidence.members.size() < 2) ||
       is_blocked_by(Obstacle::lost_witnesses,
-                    has_lost_majority || (may_have_gone_back && found.lost >= 2) ||
+                    has_lost_majority || (may_have_gone_back && found.lost_heads() >= 2) ||
                         (is_behind && reached.last_change() == kUnknownChange)))
     return verdict;
   is_blocked_by(Obstacle::other_last_writes, is_behind && ((has_later_writes && !is_open_ended) ||

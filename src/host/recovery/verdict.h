@@ -1,4 +1,4 @@
-// Decides how a host starts: rules 7 to 9 and 12 to 14 of lab/spec/ledger.md. This is a pure
+// Decides how a host starts: rules 7 to 9 and 12 to 16 of lab/spec/ledger.md. This is a pure
 // function of the evidence, which the start calls again whenever it has learnt more.
 #pragma once
 
@@ -43,6 +43,8 @@ struct Evidence {
     Epoch fence{};
     bool has_segments = false;
     bool has_manifest = false;
+    pb::Bequest bequest;
+    pb::LedgerHead bequeathed_head;
   };
 
   HostMachine machine;
@@ -81,6 +83,7 @@ struct Verdict {
   // What the first head of the new run says.
   CommitCounter last_change;
   bool is_open_ended = false;
+  Epoch stands_in_for{};
   Serial catalog_floor;
   Serial recovered_from;
 };

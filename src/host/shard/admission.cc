@@ -14,6 +14,7 @@
 #include "host/ledger/tuning.h"
 #include "host/shard/tuning.h"
 #include "host/store/capacity.h"
+#include "host/swap/vm_mode.h"
 
 namespace tierswap {
 namespace {
@@ -62,8 +63,8 @@ pb::Manifest make_manifest(Index& index, Serial last_admission, uint64_t swap_ou
 }
 
 Admission::Admission(Machine machine, const ShardOptions& options, uint32_t incarnation,
-                     Index& index, IndexWriter& index_writer, CreditManager& credit, Ledger& ledger,
-                     Callbacks callbacks)
+                     Index& index, IndexWriter& index_writer, PoolLinks& links,
+                     CreditManager& credit, Ledger& ledger, Callbacks callbacks)
     : loop_(machine.loop),
       nvm_bytes_(machine.nvm.size()),
       registry_(machine.etcd),
@@ -73,6 +74,7 @@ Admission::Admission(Machine machine, const ShardOptions& options, uint32_t inca
       index_writer_(index_writer),
       credit_(credit),
       ledger_(ledger),
+      name_check_(machine.loop, links),
       callbacks_(std::move(callbacks)),
       idle_(machine.loop) {
   for (auto& [id, state] : index_.vms()) {
@@ -88,7 +90,14 @@ Admission::~Admission() {
   for (auto& [name, vm] : vms_) callbacks_.on_close(*vm);
 }
 
-Task<Result<>> Admission::add(pb::VmSpec spec) { return one_at_a_time(add_now(std::move(spec))); }
+// The check may wait for another host's sync_now(), so it must not hold up this one's. A transient
+// VM's name has its host's number.
+Task<Result<>> Admission::add(pb::VmSpec spec) {
+  if (!is_transient(spec) && !vms_.contains(spec.name())) {
+    if (const auto is_free = co_await name_check_.run(spec.name()); !is_free) co_return is_free;
+  }
+  co_return co_await one_at_a_time(add_now(std::move(spec)));
+}
 
 Task<Result<>> Admission::remove(std::string name, bool is_abandoned) {
   return one_at_a_time(remove_now(std::move(name), is_abandoned));

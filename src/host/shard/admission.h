@@ -9,6 +9,7 @@
 #pragma once
 
 #include "host/ledger/ledger.h"
+#include "host/shard/name_check.h"
 #include "host/shard/shard_options.h"
 #include "host/shard/vm.h"
 
@@ -29,7 +30,8 @@ class Admission {
 
   // Opens the VMs that are in the index.
   Admission(Machine machine, const ShardOptions& options, uint32_t incarnation, Index& index,
-            IndexWriter& index_writer, CreditManager& credit, Ledger& ledger, Callbacks callbacks);
+            IndexWriter& index_writer, PoolLinks& links, CreditManager& credit, Ledger& ledger,
+            Callbacks callbacks);
   ~Admission();
 
   Task<Result<>> add(pb::VmSpec spec);
@@ -83,6 +85,7 @@ class Admission {
   IndexWriter& index_writer_;
   CreditManager& credit_;
   Ledger& ledger_;
+  NameCheck name_check_;
   Callbacks callbacks_;
   Vms vms_;
   uint64_t admissions_ = 0;    // And changes of quotas, in this epoch, those that failed included.

@@ -117,6 +117,7 @@ Task<> Shard::Parts::begin_epoch(const StartPlan& plan) {
   start_state.set_boot(static_cast<uint32_t>(plan.epoch));
   start_state.set_is_stand_in(recovers || index_writer.is_stand_in());
   start_state.set_is_open_ended(verdict.is_open_ended);
+  start_state.set_stands_in_for(std::to_underlying(verdict.stands_in_for));
   *start_state.mutable_recovered_from() =
       recovers ? encode(verdict.recovered_from) : earlier.recovered_from();
   if (recovers && plan.inheritance.catalog.has_horizon()) {
@@ -251,7 +252,7 @@ Task<> Shard::Parts::publish_start(const StartPlan& plan) {
                                           ledger->await_first_catalog());
   }
   if (!resumes || is_trusted) index_writer.settle_drops(0, {plan.epoch, 0});
-  ledger->begin_writing_root(resumes ? std::nullopt : std::optional(plan.era.id()));
+  ledger->begin_writing_root(resumes ? std::nullopt : std::optional(plan.era.id()), plan.heard);
   if (!resumes && !is_trusted)
     is_trusted = !co_await unless_trusted("etcd, to record its start", ledger->await_first_root());
   if (is_trusted && !lease.is_held()) lease.waive();
@@ -279,8 +280,8 @@ void Shard::Parts::serve() {
                     *batch_uploader, *refiller, *demoter, limits, stats.mover);
   releaser.emplace(loop, index, index_writer, *links, pool->uploader, *ledger, *reclaimer);
   admission.emplace(
-      machine, options, journal.counter().incarnation, index, index_writer, pool->credit, *ledger,
-      Admission::Callbacks{std::bind_front(&Parts::open_vm, this), callbacks.on_close});
+      machine, options, journal.counter().incarnation, index, index_writer, *links, pool->credit,
+      *ledger, Admission::Callbacks{std::bind_front(&Parts::open_vm, this), callbacks.on_close});
   earlier_guests.reset();
   ledger->on_restore = std::bind_front(&Parts::record_again, this);
   if (start_state.runs_size() > tuning::kRememberedRuns) scope.spawn(forget_checked_runs());

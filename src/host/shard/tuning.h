@@ -88,4 +88,9 @@ constexpr uint32_t kFreeSlicesPerTurn = 32;
 constexpr uint64_t kPageMapStretches = 64;
 constexpr uint64_t kPageMapSamplesPerStretch = 128;
 
+// After a restore, a running host records its VMs again within a second or two. An admission that
+// needs that waits so long for it.
+constexpr Duration kNameCheckPatience = 5s;
+constexpr Duration kNameCheckDelay = 500ms;
+
 }  // namespace tierswap::tuning

@@ -397,7 +397,7 @@ bool Vm::accept_guest(GuestClaim noted) {
 // claim, since its own disk may come back, but reads and stores nothing until those pages are gone.
 Task<> Vm::pass_to_later_guest() {
   co_await loop_.yield();
-  while (has_pages() || writer_.has_listed_pages(state_.id())) {
+  while (writer_.has_listed_pages(state_.id()) || has_pages()) {
     std::ignore = co_await free({0, state_.table.pages()}, kNever);
     std::ignore = co_await writer_.await_unlisted(state_.id(), kNever);
   }

@@ -36,27 +36,36 @@ Task<> Drain::drain_loop() {
 // A host that is down cannot replace its witness, and must not hold the drain up for good.
 Task<Result<>> Drain::try_to_leave() {
   emptied_at_ = std::min(emptied_at_, loop_.now());
-  if (loop_.now() < emptied_at_ + tuning::kDrainWitnessWait) {
-    if (const auto replaced = co_await check_is_no_witness(); !replaced) co_return replaced;
+  const auto roots = co_await read_roots();
+  if (!roots) co_return fail(roots);
+  for (const auto& [owner, root] : *roots) {
+    if (loop_.now() < emptied_at_ + tuning::kDrainWitnessWait &&
+        std::ranges::count(root.set().witnesses(), std::to_underlying(membership_.self()),
+                           &pb::Witness::node) > 0)
+      co_return fail(Code::conflict, host_name(owner) + " to choose another witness");
   }
   if (const std::optional<OwnerId> owner = co_await ledger_repair_.find_one_to_hand_over()) {
     co_return fail(Code::conflict,
                    "two other pool nodes to take over the catalog of " + host_name(*owner));
   }
+  if (const std::optional<OwnerId> owner = co_await ledger_repair_.hand_over_heads(*roots)) {
+    co_return fail(Code::conflict,
+                   fmt::format("{} to choose another witness, or two other pool nodes of this "
+                               "release to take over its ledger",
+                               host_name(*owner)));
+  }
   co_return co_await membership_.leave();
 }
 
-Task<Result<>> Drain::check_is_no_witness() {
+Task<Result<std::map<OwnerId, pb::LedgerRoot>>> Drain::read_roots() {
   const auto disks = co_await registry_.disks();
   if (!disks) co_return fail(disks);
+  std::map<OwnerId, pb::LedgerRoot> roots;
   for (const auto& [name, record] : *disks) {
-    pb::LedgerRoot root;
-    if (root.ParseFromString(record.ledger_root()) &&
-        std::ranges::count(root.set().witnesses(), std::to_underlying(membership_.self()),
-                           &pb::Witness::node) > 0)
-      co_return fail(Code::conflict, name + " to choose another witness");
+    if (const std::optional<uint32_t> host = host_named(name))
+      roots[OwnerId{*host}].ParseFromString(record.ledger_root());
   }
-  co_return {};
+  co_return roots;
 }
 
 }  // namespace tierswap

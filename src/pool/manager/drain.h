@@ -1,7 +1,7 @@
 // Takes a node that an operator has marked DRAINING out of the pool. Repair hands its segments
 // over. When none is left, it waits for hosts to choose other witnesses, and for two nodes that
-// stay to have each catalog and manifest. Only then does it record in the registry that it has
-// left.
+// stay to have each catalog and manifest, and the heads of the hosts that have not. Only then does
+// it record in the registry that it has left.
 #pragma once
 
 #include "pool/membership/membership.h"
@@ -31,7 +31,7 @@ class Drain {
  private:
   Task<> drain_loop();
   Task<Result<>> try_to_leave();
-  Task<Result<>> check_is_no_witness();
+  Task<Result<std::map<OwnerId, pb::LedgerRoot>>> read_roots();
 
   Loop& loop_;
   Registry registry_;

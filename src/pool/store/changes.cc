@@ -84,6 +84,13 @@ Bytes head(OwnerId owner, const pb::SealedHead& head) {
   });
 }
 
+Bytes bequest(OwnerId owner, const pb::Bequest& bequest) {
+  return encoded([&](auto& change) {
+    change.mutable_bequest()->set_owner(std::to_underlying(owner));
+    *change.mutable_bequest()->mutable_bequest() = bequest;
+  });
+}
+
 Bytes root_head(OwnerId owner, const pb::SealedHead& head) {
   return encoded([&](auto& change) {
     change.mutable_root_head()->set_owner(std::to_underlying(owner));

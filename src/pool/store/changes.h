@@ -18,6 +18,7 @@ Bytes progress(const pb::PoolChange::Progress& held);
 Bytes witness(const pb::Witness& ids);
 Bytes record_log(const pb::PoolChange::RecordLog& log);
 Bytes head(OwnerId owner, const pb::SealedHead& head);
+Bytes bequest(OwnerId owner, const pb::Bequest& bequest);
 Bytes root_head(OwnerId owner, const pb::SealedHead& head);
 Bytes manifest(OwnerId owner, const pb::SealedManifest& manifest);
 Bytes signature_sample(OwnerId owner, uint32_t number, ByteView signature);

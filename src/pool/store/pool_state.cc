@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "format/bequest.h"
 #include "pool/store/changes.h"
 
 namespace tierswap {
@@ -71,6 +72,8 @@ const pb::PoolChange::Progress& PoolState::legacy_progress_of(OwnerId owner) con
 
 const pb::SealedHead& PoolState::head_of(OwnerId owner) const { return or_empty(heads_, owner); }
 
+const pb::Bequest& PoolState::bequest_of(OwnerId owner) const { return or_empty(bequests_, owner); }
+
 const pb::SealedHead& PoolState::root_head_of(OwnerId owner) const {
   return or_empty(root_heads_, owner);
 }
@@ -137,6 +140,10 @@ void PoolState::apply(ByteView encoded) {
       return record_log_.MergeFrom(change.record_log());
     case pb::PoolChange::kHead:
       return set_head(OwnerId{change.head().owner()}, change.head().head());
+    case pb::PoolChange::kBequest:
+      if (is_retired(OwnerId{change.bequest().owner()})) return;
+      bequests_[OwnerId{change.bequest().owner()}] = change.bequest().bequest();
+      return;
     case pb::PoolChange::kRootHead:
       if (is_retired(OwnerId{change.root_head().owner()})) return;
       root_heads_[OwnerId{change.root_head().owner()}] = change.root_head().head();
@@ -277,6 +284,7 @@ void PoolState::retire_host(uint32_t host) {
   manifests_.erase(owner);
   heads_.erase(owner);
   root_heads_.erase(owner);
+  bequests_.erase(owner);
   for (auto it = signature_samples_.lower_bound({owner, 0});
        it != signature_samples_.end() && it->first.first == owner;
        it = signature_samples_.erase(it))
@@ -317,6 +325,8 @@ std::optional<Bytes> PoolState::next_checkpoint_piece() {
     return pool_change::head(next->first, next->second);
   if (const auto* next = step(root_heads_, checkpointed_.root_head))
     return pool_change::root_head(next->first, next->second);
+  if (const auto* next = step(bequests_, checkpointed_.bequest))
+    return pool_change::bequest(next->first, next->second);
   if (const auto* next = step(manifests_, checkpointed_.manifest))
     return pool_change::manifest(next->first, next->second);
   if (const auto* next = step(reservations_, checkpointed_.reservation)) {
@@ -363,6 +373,7 @@ uint64_t PoolState::checkpoint_bytes() const {
          extra_bytes_ + manifest_bytes_ + proof_bytes_ + catalogs_.checkpoint_bytes() +
          drafts_.checkpoint_bytes() + members_.size() * kBytesPerMember +
          heads_.size() * kMaxSealedHeadBytes +
+         bequests_.size() * (kBytesPerEntry + kMaxBequestBytes) +
          root_heads_.size() * (kBytesPerEntry + kMaxSealedHeadBytes);
 }
 

@@ -69,9 +69,12 @@ class PoolState : public Journaled {
   bool is_retired(OwnerId owner) const { return retired_hosts_.contains(host_of(owner)); }
   const pb::HostSignature& fence_proof_of(OwnerId owner) const;  // Empty if there is none.
   const pb::PoolChange::Progress& legacy_progress_of(
-      OwnerId owner) const;                                    // As release 0.1.0 left it.
-  const pb::SealedHead& head_of(OwnerId owner) const;          // Empty if there is none.
-  const pb::SealedHead& root_head_of(OwnerId owner) const;     // The highest seen in etcd.
+      OwnerId owner) const;                                 // As release 0.1.0 left it.
+  const pb::SealedHead& head_of(OwnerId owner) const;       // Empty if there is none.
+  const pb::SealedHead& root_head_of(OwnerId owner) const;  // The highest seen in etcd.
+  const std::map<OwnerId, pb::SealedHead>& heads() const { return heads_; }
+  const std::map<OwnerId, pb::Bequest>& bequests() const { return bequests_; }
+  const pb::Bequest& bequest_of(OwnerId owner) const;
   const pb::SealedManifest& manifest_of(OwnerId owner) const;  // Empty if there is none.
   bool proves_dead(SegmentKey key) const { return catalog_of(key.owner).proves_dead(key.name); }
 
@@ -114,6 +117,7 @@ class PoolState : public Journaled {
   std::map<OwnerId, pb::PoolChange::Progress> progress_;
   std::map<OwnerId, pb::SealedHead> heads_;
   std::map<OwnerId, pb::SealedHead> root_heads_;
+  std::map<OwnerId, pb::Bequest> bequests_;
   std::map<OwnerId, pb::SealedManifest> manifests_;
   SignatureSamples signature_samples_;
   std::map<PoolNodeId, pb::PoolMember> members_;
@@ -142,6 +146,7 @@ class PoolState : public Journaled {
     std::optional<OwnerId> progress;
     std::optional<OwnerId> head;
     std::optional<OwnerId> root_head;
+    std::optional<OwnerId> bequest;
     std::optional<OwnerId> manifest;
     std::optional<OwnerId> reservation;
     std::optional<SignatureSamples::key_type> signature_sample;

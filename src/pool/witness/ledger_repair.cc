@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/rare_path.h"
+#include "format/bequest.h"
 #include "format/checksum.h"
 #include "format/plain.h"
 #include "pool/witness/tuning.h"
@@ -30,6 +31,10 @@ pb::LedgerList LedgerRepair::list() const {
   }
   for (const auto& [owner, manifest] : state_.manifests())
     *entries[owner].mutable_manifest() = encode(decode(manifest.number()));
+  for (const auto& [owner, bequest] : state_.bequests()) {
+    pb::Bequest& listed = *entries[owner].mutable_bequest() = bequest;
+    if (!membership_.leaving()) listed.clear_head();
+  }
   pb::LedgerList list;
   for (auto& [owner, entry] : entries) {
     entry.set_owner(std::to_underlying(owner));
@@ -50,6 +55,7 @@ Task<LedgerRepair::Survey> LedgerRepair::survey() {
          replies[i].ledger_list().entries() | std::views::take(tuning::kMaxListedHosts)) {
       found.held[{OwnerId{entry.owner()}, Part::catalog}][asked[i]] = decode(entry.catalog());
       found.held[{OwnerId{entry.owner()}, Part::manifest}][asked[i]] = decode(entry.manifest());
+      if (entry.has_bequest()) found.bequests[OwnerId{entry.owner()}][asked[i]] = entry.bequest();
     }
   }
   co_return found;
@@ -62,7 +68,55 @@ Task<> LedgerRepair::repair_loop() {
     earlier_shortages_ = std::exchange(shortages_, {});
     for (const auto& [key, numbers] : found.held)
       co_await repair(key, numbers, found.heard, /*waits_for_turn=*/true);
+    co_await inherit(found);
   }
+}
+
+// No node can check a bequest. So it takes one only for a host whose manifest another node has too.
+Task<> LedgerRepair::inherit(const Survey& found) {
+  for (const auto& [owner, by_peer] : found.bequests) {
+    const auto has_manifest = [this](const auto& held) {
+      return held.second != Serial{} && stays(held.first);
+    };
+    if (!state_.manifests().contains(owner) &&
+        std::ranges::none_of(found.held.at({owner, Part::manifest}), has_manifest))
+      continue;
+    for (const auto& [peer, bequest] : by_peer) {
+      if (!stays(peer) && bequest.has_head()) co_await ledgers_.inherit(owner, bequest);
+    }
+  }
+}
+
+Task<std::optional<OwnerId>> LedgerRepair::hand_over_heads(
+    std::map<OwnerId, pb::LedgerRoot> roots) {
+  for (const auto& [owner, head] : state_.heads()) roots.try_emplace(owner);
+  std::erase_if(roots, [this](const auto& it) { return !is_relied_on(it.first, it.second); });
+  if (roots.empty()) co_return std::nullopt;
+  for (const auto& [owner, root] : roots) co_await ledgers_.bequeath(owner);
+  Survey found = co_await survey();
+  for (const auto& [owner, root] : roots) {
+    // No start has served before two nodes had its manifest.
+    if (staying_holders(found.held[{owner, Part::manifest}], {Epoch{}, 1}) == 0) continue;
+    const auto is_heir = [&, &own = state_.bequest_of(owner)](const auto& peer) {
+      return stays(peer.first) &&
+             std::ranges::all_of(own.witnesses(),
+                                 std::bind_front(speaks_for, std::cref(peer.second)));
+    };
+    if (std::ranges::count_if(found.bequests[owner], is_heir) < 2) co_return owner;
+  }
+  co_return std::nullopt;
+}
+
+// If the head names a later set than the root, etcd has gone back, and that set is unknown.
+bool LedgerRepair::is_relied_on(OwnerId owner, const pb::LedgerRoot& root) const {
+  pb::LedgerHead head;
+  head.ParseFromString(state_.head_of(owner).head());
+  const auto is_own = [&](const pb::Witness& named) {
+    return PoolNodeId{named.node()} == membership_.self() ||
+           speaks_for(state_.bequest_of(owner), named);
+  };
+  return !state_.is_retired(owner) && (decode(head.witness_set()) > decode(root.set().number()) ||
+                                       std::ranges::any_of(root.set().witnesses(), is_own));
 }
 
 Task<std::set<PoolNodeId>> LedgerRepair::take_back() {

@@ -2,8 +2,9 @@
 // host sees to that itself, so this matters while it is down. Each node lists what its peers hold,
 // and copies what has too few holders, if it is its turn. The node's loop owns this.
 //
-// It is only for durability. No rule of the ledger rests on it: a copy is taken only with its
-// host's signature, and heads, which tell a host that its disk is current, are never copied.
+// That is only for durability, and a copy is taken only with its host's signature. Heads, which
+// tell a host that its disk is current, are copied only from a node that drains, and are kept
+// apart.
 #pragma once
 
 #include "pool/membership/membership.h"
@@ -32,6 +33,9 @@ class LedgerRepair {
   Task<std::set<PoolNodeId>> take_back();
   // For a drain: a host whose ledger is newer here than on two of the nodes that stay.
   Task<std::optional<OwnerId>> find_one_to_hand_over();
+  // For a drain: bequeaths the heads on which hosts with these roots may rely. Returns a host whose
+  // bequest is on fewer than two of the nodes that stay.
+  Task<std::optional<OwnerId>> hand_over_heads(std::map<OwnerId, pb::LedgerRoot> roots);
 
  private:
   enum class Part : uint8_t { catalog, manifest };
@@ -40,6 +44,7 @@ class LedgerRepair {
   struct Survey {
     std::set<PoolNodeId> heard;
     std::map<Key, Numbers> held;
+    std::map<OwnerId, std::map<PoolNodeId, pb::Bequest>> bequests;
   };
   // For how many rounds this has been the highest number, with too few holders.
   struct Shortage {
@@ -52,6 +57,8 @@ class LedgerRepair {
   Task<> repair(Key key, Numbers numbers, std::set<PoolNodeId> heard, bool waits_for_turn);
   Task<> copy_catalog(PoolNodeId peer, OwnerId owner);
   Task<> copy_manifest(PoolNodeId peer, OwnerId owner);
+  Task<> inherit(const Survey& found);
+  bool is_relied_on(OwnerId owner, const pb::LedgerRoot& root) const;
   Serial own_number(Key key) const;
   bool stays(PoolNodeId node) const;
   size_t staying_holders(const Numbers& numbers, Serial number) const;

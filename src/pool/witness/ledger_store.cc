@@ -1,5 +1,6 @@
 #include "pool/witness/ledger_store.h"
 
+#include "format/bequest.h"
 #include "format/manifest.h"
 #include "pool/store/changes.h"
 #include "rpc/server.h"
@@ -9,6 +10,8 @@ namespace tierswap {
 Task<pb::Reply> LedgerStore::record(OwnerId owner, Epoch epoch, pb::LedgerRecord record) {
   if (record.head().ByteSizeLong() > kMaxSealedHeadBytes)
     co_return error_reply({Code::invalid, "the ledger's head is larger than any host makes"});
+  if (bequeathing_.contains(owner) || speaks_for(state_.bequest_of(owner), state_.witness()))
+    co_return error_reply({Code::conflict, "this node has drained, and is no witness any more"});
   bypass_log(owner);
   pb::Reply reply;
   pb::LedgerReceipt& receipt = *reply.mutable_ledger_receipt();
@@ -20,7 +23,8 @@ Task<pb::Reply> LedgerStore::record(OwnerId owner, Epoch epoch, pb::LedgerRecord
   *receipt.mutable_head() = state_.head_of(owner).number();
   *receipt.mutable_catalog() = encode(catalogs_.highest_durable(owner));
   *receipt.mutable_manifest() = state_.manifest_of(owner).number();
-  if (epoch == fences_.highest(owner) && !receipt.refused_catalog() && !state_.is_retired(owner))
+  if (epoch == fences_.highest(owner) && !receipt.refused_catalog() && !state_.is_retired(owner) &&
+      !bequeathing_.contains(owner))
     log_.admit(owner, epoch, receipt, catalogs_.has_room_for(owner, log_.size()));
   co_return reply;
 }
@@ -28,6 +32,7 @@ Task<pb::Reply> LedgerStore::record(OwnerId owner, Epoch epoch, pb::LedgerRecord
 Task<pb::Reply> LedgerStore::read(OwnerId owner, pb::ReadLedger request) {
   bypass_log(owner);
   co_await journal_.durable();
+  if (!request.vm_name().empty()) co_return find_namesakes(request.vm_name());
   pb::Reply reply;
   pb::LedgerCopy& copy = *reply.mutable_ledger_copy();
   *copy.mutable_witness() = state_.witness();
@@ -46,9 +51,40 @@ Task<pb::Reply> LedgerStore::read(OwnerId owner, pb::ReadLedger request) {
   for (const auto& [id, member] : state_.members()) {
     if (member.state() != pb::PoolMember::LEFT) *copy.add_members() = member;
   }
+  if (state_.bequests().contains(owner)) *copy.mutable_bequest() = state_.bequest_of(owner);
   roots_.add_to(copy, owner);
   add_what_0_1_0_left(owner, copy);
   co_return reply;
+}
+
+pb::Reply LedgerStore::find_namesakes(const std::string& name) const {
+  pb::Reply reply;
+  pb::LedgerCopy::Namesakes& found = *reply.mutable_ledger_copy()->mutable_namesakes();
+  for (const auto& [owner, held] : state_.manifests()) {
+    const Bytes& encoded = state_.manifest_of(owner).manifest();
+    pb::Manifest manifest;
+    const bool has_name = encoded.contains(name) && manifest.ParseFromString(encoded) &&
+                          std::ranges::count(manifest.vms(), name, &pb::VmSpec::name) > 0;
+    has_name ? found.add_hosts_with(host_of(owner)) : found.add_hosts_without(host_of(owner));
+  }
+  return reply;
+}
+
+Task<> LedgerStore::inherit(OwnerId owner, pb::Bequest bequest) {
+  if (bequest.head().ByteSizeLong() > kMaxSealedHeadBytes) co_return;
+  pb::Bequest& own = pending_bequests_.try_emplace(owner, state_.bequest_of(owner)).first->second;
+  if (merge(own, bequest)) journal_.append(pool_change::bequest(owner, own));
+  co_await journal_.durable();
+}
+
+Task<> LedgerStore::bequeath(OwnerId owner) {
+  bequeathing_.insert(owner);
+  bypass_log(owner);
+  co_await journal_.durable();
+  pb::Bequest own;
+  *own.mutable_head() = state_.head_of(owner);
+  *own.add_witnesses() = state_.witness();
+  co_await inherit(owner, std::move(own));
 }
 
 Task<> LedgerStore::fold_loop() {

@@ -41,9 +41,15 @@ class LedgerStore {
   // Returns whether this manifest, or a higher one, is durable with the next commit.
   bool add(OwnerId owner, const pb::SealedManifest& manifest);
 
+  // Merges it into the node's own, and returns once that is durable.
+  Task<> inherit(OwnerId owner, pb::Bequest bequest);
+  // For a drain: adds the node's own head to that. It then takes no record of the host again.
+  Task<> bequeath(OwnerId owner);
+
  private:
   Task<> fold_loop();
   void fold(OwnerId owner, const pb::LedgerRecord& record);
+  pb::Reply find_namesakes(const std::string& name) const;
   void add_what_0_1_0_left(OwnerId owner, pb::LedgerCopy& copy) const;
 
   Journal& journal_;
@@ -53,6 +59,8 @@ class LedgerStore {
   Catalogs& catalogs_;
   RecordLog& log_;
   RootWatch roots_;
+  std::set<OwnerId> bequeathing_;
+  std::map<OwnerId, pb::Bequest> pending_bequests_;  // In place of the state's.
   Scope scope_;
 };
 

@@ -30,14 +30,22 @@ Task<> RootWatch::save_loop() {
     bool has_appended = false;
     for (const auto& [owner, runs] : heads_) {
       const pb::SealedHead& highest = runs.rbegin()->second;
-      const Serial saved = std::max(decode(state_.head_of(owner).number()),
-                                    decode(state_.root_head_of(owner).number()));
-      if (decode(highest.number()) <= saved || state_.is_retired(owner)) continue;
+      if (is_saved(owner, highest) || state_.is_retired(owner)) continue;
       journal_.append(pool_change::root_head(owner, highest));
       has_appended = true;
     }
     if (has_appended) co_await journal_.durable();
   }
+}
+
+// A witness's own head does not show that etcd has stood in for the catalog which it names.
+bool RootWatch::is_saved(OwnerId owner, const pb::SealedHead& sealed) const {
+  const Serial number = decode(sealed.number());
+  if (number <= decode(state_.root_head_of(owner).number())) return true;
+  pb::LedgerHead head;
+  return number <= decode(state_.head_of(owner).number()) && head.ParseFromString(sealed.head()) &&
+         state_.catalogs().contains(owner) &&
+         decode(head.catalog()) <= state_.catalog_of(owner).number();
 }
 
 void RootWatch::note(OwnerId owner, const pb::SealedHead& head) {

@@ -26,6 +26,7 @@ class RootWatch {
  private:
   Task<> watch_loop();
   Task<> save_loop();
+  bool is_saved(OwnerId owner, const pb::SealedHead& sealed) const;
   void note(OwnerId owner, const pb::SealedHead& head);
 
   Loop& loop_;

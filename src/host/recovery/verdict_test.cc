@@ -283,7 +283,9 @@ TEST(Verdict, ARecoveryDoesNotTakeTheWordOfAnExternalEtcd) {
       {"one, and one is no witness", lost().emptied({0}), recover, {}, Doubt::unannounced_restore},
       {"a disk that two confirm", external().silent({0, 1}), reboot, Obstacle::pool},
       {"and two cannot", external().emptied({0, 1}), reboot, Obstacle::lost_witnesses},
-      {"a current disk", external().rebooted({0, 1, 2, 3}).silent({4}), reboot},
+      {"a current disk", external().rebooted({0, 1, 2, 3}), reboot},
+      {"beside a silent node", external().rebooted({0, 1, 2, 3}).silent({4}), reboot,
+       Obstacle::pool},
   });
 }
 

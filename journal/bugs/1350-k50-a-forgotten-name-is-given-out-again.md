@@ -12,11 +12,11 @@ Only etcd knows which names are taken, until each host has written its records a
 
 ## Fix
 
-After a restore, an admission looks for the hosts that have yet to write their VMs again. It asks the pool, which has their manifests, and so also finds a host that etcd has forgotten. It waits 5 s and then fails, if such a host's manifest has the name, or if the pool cannot show that manifest. Other names are admitted at once, and so are transient VMs, whose names have their host's number.
+After a restore, an admission looks for the hosts that have yet to write their VMs again. It asks the pool, which has their manifests, and so also finds a host that etcd has forgotten. It waits 5 s and then fails, if such a host's manifest has the name, or if two pool nodes are silent. Other names are admitted at once, and so are transient VMs, whose names have their host's number.
 
 The first idea was to admit no name until every host has been heard. One dead host would then block all admissions, and a forgotten host would still be missed.
 
-This is a fix in part. A name can still be given twice if its VM was added while its host reached no majority of its witnesses, and the host has reached neither them nor etcd since. The same holds if etcd loses a record without a restore being announced, or forgets a whole host that has no pool.
+This is a fix in part. A name can still be given twice if its VM was added while its host reached no majority of its witnesses, and the host has reached neither them nor etcd since. The same holds if etcd loses a record without a restore being announced, and for the VMs of a host without a pool. Waiting for such a host was tried. After a restore it needs an order itself, and `DeniedPool.test_one_that_is_added_after_the_restore_needs_none` failed.
 
 ## Test
 
@@ -24,4 +24,4 @@ This is a fix in part. A name can still be given twice if its VM was added while
 
 ## Cost
 
-One more read of etcd for each admission. After a restore, and until every host has been heard or retired, each also lists the disks and asks each pool node. Meanwhile a silent host without a pool holds up every named VM, and so does any silent host beside two pool nodes that are silent or of release 0.2.0.
+One more read of etcd for each admission. After a restore, and until every host has been heard or retired, each also lists the disks and asks each pool node. Meanwhile a silent host holds up every named VM if two pool nodes are silent too, or of release 0.2.0.

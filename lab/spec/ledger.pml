@@ -470,7 +470,8 @@ inline judge(is_cut_short) {
      ((ERA == 3 || IS_NEW_ERA) && !is_old && LOST_HEADS >= 2 && HAS(ORDER_AFTER_A_LOST_PAIR)) ||
      (!is_old && HAS_LOST_A_MAJORITY && HAS(ORDER_AFTER_A_LOST_MAJORITY)) ||
      ((IS_BEHIND -> LOST_WITNESSES : LOST_HEADS) + IS_NEW_ERA >= 3 && HAS(ORDER_AFTER_THREE_LOSSES)) ||
-     (IS_BEHIND && HAS_LOST_A_MAJORITY && SIZE(me.set.nodes) - VOUCHING >= 3 && HAS(ORDER_BESIDE_A_LOST_MAJORITY)) ||
+     (IS_BEHIND && HAS_LOST_A_MAJORITY && SIZE(me.set.nodes) - VOUCHING >= 3 &&
+      HAS(ORDER_AFTER_THREE_LOSSES) && HAS(ORDER_BESIDE_A_LOST_MAJORITY)) ||
      (HAS_LATER_WRITES && !me.top.is_open_ended && me.top.stands_in_for != disk.head.number / 8 &&
       HAS(ORDER_FOR_OTHER_LAST_WRITES)) ||
      (IS_BEHIND && !is_old && disk.dropped && me.catalog > me.top.catalog && HAS(ORDER_FOR_AN_UNNAMED_CATALOG)) ||

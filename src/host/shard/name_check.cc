@@ -39,8 +39,7 @@ Task<Result<>> NameCheck::try_once(std::string name) {
   });
   for (const uint32_t host : hosts) {
     // A manifest that an admission has waited for is on two nodes at least.
-    if (!pool.with_name.contains(host) && pool.without_name.contains(host) && pool.silent_nodes < 2)
-      continue;
+    if (!pool.with_name.contains(host) && pool.silent_nodes < 2) continue;
     co_return fail(Code::conflict,
                    fmt::format("etcd was restored, and {} may have a VM named '{}' that it has yet "
                                "to record again; bring that host back or retire it, and try again",

@@ -78,6 +78,7 @@ struct Snapshot : RebootStory {
     expect_to_need_an_order();
   }
   void expect_to_need_an_order() {
+    reach(*this, true);
     ASSERT_FALSE(comes_up());
     EXPECT_THAT(waiting_for(), testing::HasSubstr("has served from an old copy"));
   }

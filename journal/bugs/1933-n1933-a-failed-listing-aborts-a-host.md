@@ -19,6 +19,8 @@ All six places use `list_folder`, which returns an error. A start that cannot ma
 
 `failing_calls_test.OtherFailure.test_to_list_a_folder_lets_a_host_start_or_say_why_not`.
 
+Once, the ordinary start at the end of that test died without a line in its log, as after a SIGKILL. We found no cause, and it did not repeat in 359 further rounds.
+
 ## Cost
 
 A host whose former socket folder exists but cannot be read does not start until it can.

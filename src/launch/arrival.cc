@@ -14,6 +14,7 @@
 #include <array>
 #include <csignal>
 #include <fstream>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <thread>
@@ -144,11 +145,19 @@ class Watcher {
     next_question_ = Clock::time_point::max();
   }
 
-  // Each check of a host's disk has it watch its next writes. A loss also fails all later checks,
-  // so the answer is not awaited.
+  // Each check of a host's disk has it watch its next writes. The next daemon would not know of a
+  // loss that this one has found.
   void remind_hosts() {
     for (const Guard& guard : guards_) {
-      const Fd host = connect_to_launch_socket(std::filesystem::path(guard.socket).parent_path());
+      const std::filesystem::path folder = std::filesystem::path(guard.socket).parent_path();
+      Fd& host = reminders_[folder];
+      if (host) {
+        pollfd answer{.fd = host.get(), .events = POLLIN};
+        if (::poll(&answer, 1, 0) <= 0) continue;
+        if (const Result<Vm> checked = receive_answer(host); failed_with(checked, Code::lost))
+          loss_ = checked.error();
+      }
+      host = connect_to_launch_socket(folder);
       if (host) send_request(host, {});
     }
     next_reminder_ = Clock::now() + tuning::kArrivalReminderInterval;
@@ -183,7 +192,7 @@ class Watcher {
   // Tells the user why not.
   bool may_go_on() const {
     return std::ranges::all_of(guards_, [this](const Guard& guard) {
-      const Result<> checked = check_guard(guard, is_loaded_);
+      const Result<> checked = loss_ ? std::unexpected(*loss_) : check_guard(guard, is_loaded_);
       if (!checked)
         tell_user("tierswap: {}, so the guest cannot run here\n", checked.error().message);
       return checked.has_value();
@@ -204,6 +213,8 @@ class Watcher {
   Manager manager_;
   pid_t qemu_ = 0;
   std::string line_;
+  std::map<std::filesystem::path, Fd> reminders_;  // Each host has one under way.
+  std::optional<Error> loss_;
   Clock::time_point next_question_ = Clock::time_point::max();
   Clock::time_point next_reminder_;  // At once, since a swap disk is copied before any event.
   bool must_check_ = false;          // Before QEMU goes on.

@@ -1,0 +1,23 @@
+# N1951: A restart hides that a migration's target has lost pages
+
+Found by an independent tester (a model) of the pager's fixes, on real processes. It is new since 0.2.0.
+
+## How it showed
+
+The target's drive was zeroed during a migration. Its daemon mended the journal within a minute, and was then restarted. The migration succeeded, and pages were unreadable (3 runs of 3).
+
+## Cause
+
+Only the running daemon knew of the loss. The process that watches the arrival asked it every second, but read no answer until the end.
+
+## Fix
+
+That process reads each answer, and fails the migration after any loss.
+
+## Test
+
+`RestartedTarget.test_a_loss_is_not_forgotten` failed before the fix.
+
+## Cost
+
+A drive that reads as blank for a moment now fails a migration, and its guest stays on the source.

@@ -125,6 +125,8 @@ void LimitKeeper::repay() {
     const int64_t vacated = frames_.vacant() - vacant_at_last_repayment_;
     frames_.give_up(std::min<int64_t>(owed(), std::max(frames_to_spare(), vacated / 2)));
     memory_.note_limit(frames_.limit());
+  } else if (vacant_at_last_repayment_ < 0) {  // It has been shrinking to that limit.
+    memory_.note_limit(frames_.limit());
   }
   vacant_at_last_repayment_ = frames_.vacant();
   account_.set_frames_owed(owed() + std::max<int64_t>(-frames_.vacant(), 0));

@@ -479,8 +479,9 @@ void LinuxGuestMemory::set_saved(PageNo page, bool saved) {
 
 void LinuxGuestMemory::note_limit(uint32_t pages) {
   state().noted_limit_plus_one = pages + 1;
-  if (std::exchange(reported_limit_, pages) != pages)
-    link_.on_limit(std::max<int64_t>(pages, present_pages()));
+  if (reported_limit_ == pages) return;
+  const uint32_t most = std::max<int64_t>(pages, present_pages());
+  if (std::exchange(reported_limit_, most) != most) link_.on_limit(most);
 }
 
 int64_t LinuxGuestMemory::present_pages() const {

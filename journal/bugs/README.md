@@ -373,9 +373,9 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [Z3](1203-z3-revert-counts-plugged-dimm-twice.md) | A revert counts a plugged DIMM twice | Open |
 | [Z4](1204-z4-shared-dimm-is-accepted.md) | A DIMM in a shared file is accepted, and bars a restore | Fixed |
 | [Z5](1205-z5-revert-ends-unpaged-domain-on-draining-host.md) | A revert ends an unpaged domain on a draining host | Open |
-| [Z6](1206-z6-a-host-cut-from-one-node-is-refused.md) | A host that is cut from one pool node is refused for good | Open |
-| [Z7](1207-z7-one-slow-pool-disk-stalls-every-host.md) | One slow pool disk stalls every host | Open |
-| [Z8](1208-z8-a-dead-pool-node-refuses-overwrites.md) | Overwrites are refused beside room just after a pool node has died | Open |
+| [Z6](1206-z6-a-host-cut-from-one-node-is-refused.md) | A host that is cut from one pool node is refused for good | Fixed |
+| [Z7](1207-z7-one-slow-pool-disk-stalls-every-host.md) | One slow pool disk stalls every host | Fixed |
+| [Z8](1208-z8-a-dead-pool-node-refuses-overwrites.md) | Overwrites are refused beside room just after a pool node has died | Fixed |
 | [Z9](1209-z9-wrong-bytes-are-an-error-at-once.md) | A local page that is misread is an error at once | Fixed |
 | [Z10](1210-z10-a-misread-pool-page-is-an-error-at-once.md) | A pool page that is misread is an error at once | Fixed |
 | [Z11](1211-z11-local-pages-are-refused-without-the-pool.md) | Overwrites of local pages are refused after the pool died during a demotion | Open |
@@ -408,31 +408,32 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [Z38](1238-z38-a-backup-is-renewed-in-its-place.md) | A copy of a certificate is renewed or replaced in its place | Fixed |
 | [Z39](1239-z39-a-replaced-machine-takes-the-address-back.md) | A replaced machine takes its host's address back | Fixed |
 | [Z40](1240-z40-the-advice-for-a-damaged-device-does-nothing.md) | The advice for a damaged `nvm_device` does nothing | Fixed |
-| [Z41](1241-z41-a-cut-link-shows-single-copies.md) | One cut link in the pool shows single copies for as long as it lasts | Open |
+| [Z41](1241-z41-a-cut-link-shows-single-copies.md) | One cut link in the pool shows single copies for as long as it lasts | Fixed |
 | [Z42](1242-z42-a-bare-size-in-a-config.md) | `dram = 16` in a config means 16 bytes | Fixed |
 | [Z43](1243-z43-a-file-size-limit-ends-qemu-silently.md) | A file size limit ends a paged QEMU without a message | Fixed |
 | [K1](1301-k1-pinned-stores.md) | An eviction loses what another process writes into a guest's RAM | Open |
-| [K2](1302-k2-a-restarted-node-forgets-the-roots.md) | A pool node that restarts forgets what it has seen in etcd | Open |
+| [K2](1302-k2-a-restarted-node-forgets-the-roots.md) | A pool node that restarts forgets what it has seen in etcd | Fixed |
 | [K3](1303-k3-the-safe-order-deletes-paged-guests-pages.md) | The safe order after a restore deletes pages that their guests could check | Open |
-| [K4](1304-k4-a-drained-witness-is-not-asked.md) | An old disk passes for current, although a drained witness knows better | Open |
+| [K4](1304-k4-a-drained-witness-is-not-asked.md) | An old disk passes for current, although a drained witness knows better | Fixed |
 | [K5](1305-k5-a-deleted-marker-and-damage-cost-a-guest-its-pages.md) | A deleted marker and one bad bit cost a running guest all of its pages | Fixed |
 | [K6](1306-k6-a-replaced-clone-takes-the-host-back.md) | A replaced clone takes its host back | Open |
 | [K7](1307-k7-fuse-answers-the-read-back-from-a-cache.md) | A FUSE file system can answer the read-back from a cache | Fixed |
 | [K8](1308-k8-an-old-etcd-renews-a-replaced-hosts-lease.md) | An old etcd renews the lease of a replaced host without a pool | Open |
-| [K9](1309-k9-a-daemon-that-is-put-back-is-not-found-out.md) | A daemon that is put back with its machine is never found out | Open |
+| [K9](1309-k9-a-daemon-that-is-put-back-is-not-found-out.md) | A daemon that is put back with its machine is never found out | Fixed |
 | [K10](1310-k10-migration-succeeds-although-its-target-has-lost-pages.md) | A migration succeeds although its target has lost pages | Fixed |
-| [K11](1311-k11-an-old-disk-gives-up-current-pages.md) | A host on an old disk gives up local pages that are still current | Open |
+| [K11](1311-k11-an-old-disk-gives-up-current-pages.md) | A host on an old disk gives up local pages that are still current | Fixed |
 | [K12](1312-k12-a-power-loss-and-a-bad-sector-undo-a-swap-out.md) | A power loss and a bad sector undo an acknowledged swap-out | Fixed |
 | [K13](1313-k13-pool-rm-counts-outdated-copies.md) | `pool rm` counts copies that have missed a refill | Open |
 | [K14](1314-k14-guests-of-the-first-release.md) | A guest that 0.1.0 started lacks two later safeguards | Fixed |
 | [K15](1315-k15-a-marker-of-the-first-release-confirms-an-old-disk.md) | A marker of 0.1.0 confirms an old disk of the same length | Fixed |
 | [K16](1316-k16-one-dead-node-after-a-power-cut.md) | After a general power cut, one dead pool node keeps every host from serving | Open |
-| [K17](1317-k17-an-old-disk-after-a-cold-start-needs-an-order.md) | After a cold start of etcd, a host with an old disk waits for an order | Open |
-| [K18](1318-k18-drained-witnesses-need-an-order.md) | A host waits for an order after most of its witnesses have drained | Open |
+| [K17](1317-k17-an-old-disk-after-a-cold-start-needs-an-order.md) | After a cold start of etcd, a host with an old disk waits for an order | Fixed |
+| [K18](1318-k18-drained-witnesses-need-an-order.md) | A host waits for an order after most of its witnesses have drained | Fixed |
 | [K19](1319-k19-one-dead-witness-beside-an-external-etcd.md) | With an external etcd, one dead pool node blocks a rebooted host | Open |
 | [K20](1320-k20-a-rebooted-quorum-waits-for-the-absent-member.md) | A rebooted quorum of etcd waits for the absent member | Open |
-| [K21](1321-k21-a-cold-start-stops-swap-disks-in-a-small-pool.md) | A cold start of etcd stops swap disks in a small pool with a node down | Open |
+| [K21](1321-k21-a-cold-start-stops-swap-disks-in-a-small-pool.md) | A cold start of etcd stops swap disks in a small pool with a node down | Fixed |
 | [K22](1322-k22-the-simulated-operator-gives-up-a-removal.md) | A moved host waits for a pool node that the simulated operator never retires | Not a bug of the product |
+| [K23](1323-k23-a-returning-disk-needs-an-order-for-its-own-write.md) | A disk that comes back needs an order for its own unanswered write | Fixed |
 | [K24](1324-k24-a-drain-waits-in-a-full-pool.md) | A drain waits for room although a like node has joined | Open |
 | [K26](1326-k26-an-overwrite-in-flight-gets-no-answer.md) | An overwrite that is in flight when etcd fails gets no answer | Open |
 | [K27](1327-k27-hardware-memory-error-in-guests-notes-ends-daemon.md) | A hardware memory error in a guest's notes ends the daemon | Fixed |
@@ -440,16 +441,19 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [K33](1333-k33-daemon-in-another-pid-namespace-takes-holder-for-dead.md) | A daemon in another PID namespace takes a holder for dead | Fixed |
 | [K35](1335-k35-silent-callers-keep-metrics-port-busy.md) | Silent callers keep a metrics port busy | Fixed |
 | [K36](1336-k36-a-member-named-for-loopback-listens-everywhere.md) | A member named `localhost.` listens on every address | Fixed |
-| [K37](1337-k37-a-forged-slot-drops-anothers-cached-page.md) | A forged slot takes another VM's page out of DRAM | Open |
+| [K37](1337-k37-a-forged-slot-drops-anothers-cached-page.md) | A forged slot takes another VM's page out of DRAM | Fixed |
 | [K38](1338-k38-unread-answers-outlast-a-revocation.md) | A thief's unread answers keep the rightful node from etcd | Fixed |
 | [K40](1340-k40-a-backed-host-is-refused.md) | A host is refused in its reserved room, beside one that overbooks | Open |
+| [K43](1343-k43-a-recovered-host-forgets-its-dead-segments.md) | A recovered host forgets which segments were dead | Fixed |
 | [K45](1345-k45-a-majority-of-the-pool-is-not-enough.md) | Writes are refused without etcd, although three pool nodes of five are up | Open |
 | [K50](1350-k50-a-forgotten-name-is-given-out-again.md) | After a restore of etcd, another host can take a living VM's name | Open |
 | [K52](1352-k52-no-lease-shows-only-while-a-client-waits.md) | `status` shows a missing lease only while a client waits | Open |
 | [K80](1380-k80-two-failures-that-did-not-repeat.md) | A migration test failed once, and one count of lost pages was one too high | Fixed |
 | [K81](1381-k81-the-audit-starves-on-busy-cores.md) | The audit's scenarios time out on busy cores | Fixed |
 | [K83](1383-k83-two-checks-of-the-campaign-fail-now-and-then.md) | Two checks of the campaign fail now and then | Fixed |
-| [K90](1390-k90-a-half-removed-vm-keeps-dead-segments.md) | Dead segments stay after the last VM is removed | Open |
+| [K86](1386-k86-a-median-of-too-few-writes.md) | A quiet VM's swap-outs seem to exceed their bound on single seeds | Fixed |
+| [K90](1390-k90-a-half-removed-vm-keeps-dead-segments.md) | Dead segments stay after the last VM is removed | Fixed |
+| [K91](1391-k91-a-cluster-passes-for-healed-too-early.md) | A host waits for an order after disks were lost in turn | Fixed |
 | [K104](1404-k104-a-late-member-is-killed-at-its-first-log.md) | A late member that is killed as it makes its first log never starts | Fixed |
 | [K108](1408-k108-a-suspended-node-trusts-an-old-answer.md) | A suspended pool node trusts an old answer | Fixed |
 | [N1501](1501-n1501-a-paused-draining-node-deletes-the-last-copy.md) | A paused, draining pool node deletes the last copy | Fixed |
@@ -464,7 +468,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1512](1512-n1512-two-equal-misreads-hide-a-record.md) | A witness believes two equal misreads of its record log | Open |
 | [N1513](1513-n1513-bad-start-marks-stop-the-log-scrub.md) | Bad start marks switch the journal's scrub off | Fixed |
 | [N1514](1514-n1514-damaged-pages-fail-slowly.md) | Reads of damaged local pages take 20 s to fail | Fixed |
-| [N1515](1515-n1515-cancelled-pool-reads-hold-up-live-ones.md) | Cancelled reads of slow pool disks hold up the live ones | Open |
+| [N1515](1515-n1515-cancelled-pool-reads-hold-up-live-ones.md) | Cancelled reads of slow pool disks hold up the live ones | Fixed |
 | [N1530](1530-n1530-a-fenced-witness-acknowledges-old-heads.md) | A witness that has fenced an epoch still acknowledges its heads | Fixed |
 | [N1531](1531-n1531-a-strict-umask-closes-the-way-to-the-sockets.md) | A start by hand under umask 077 closes the way to the sockets | Fixed |
 | [N1532](1532-n1532-a-damaged-record-passes-for-a-torn-one.md) | After a reboot, a witness takes a damaged last record for a torn one | Fixed |
@@ -496,15 +500,42 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1596](1596-n1596-a-late-fault-on-a-moving-page-ends-the-guest.md) | A late fault on a page that is being moved ends the guest | Fixed |
 | [N1597](1597-n1597-a-paged-domain-sets-a-swap-disks-rate.md) | A paged domain sets the swap rate of another user's swap disk | Fixed |
 | [N1598](1598-n1598-a-memory-guest-waits-for-stuck-workers.md) | A memory guest waits for workers that a hung drive holds | Fixed |
-| [N1599](1599-n1599-a-waiting-removal-is-half-visible.md) | A removal that waits for a hung drive is half visible | Open |
+| [N1599](1599-n1599-a-waiting-removal-is-half-visible.md) | A removal that waits for a hung drive is half visible | Fixed |
 | [N1650](1650-n1650-old-denials-make-a-moved-page-lost.md) | Old denials make a page that has moved count as lost | Fixed |
 | [N1651](1651-n1651-pool-rm-counts-dead-members.md) | `pool rm` counts dead members among the two that must remain | Fixed |
 | [N1800](1800-n1800-a-moving-page-is-taken-for-a-hole.md) | On Linux 6.1, a page that the kernel is moving is taken for a hole | Fixed |
 | [N1801](1801-n1801-a-hot-plug-at-the-limit-on-threads.md) | Paged memory ends a process that is at its limit on threads | Fixed |
 | [N1802](1802-n1802-an-unreadable-hint-ends-the-daemon.md) | A list of hot pages that cannot be read ends the daemon | Fixed |
+| [N1820](1820-n1820-a-damaged-commit-passes-for-torn.md) | A damaged last commit passes for torn, although a pool node knows of it | Fixed |
+| [N1821](1821-n1821-a-witness-does-not-save-a-root.md) | A witness that has a head without its catalog does not save the root | Fixed |
+| [N1822](1822-n1822-a-rebooted-witness-beside-a-lost-majority.md) | A recovery believes a rebooted witness beside two that have lost their disks | Fixed |
+| [N1840](1840-n1840-a-slowly-failing-pool-page-gets-no-answer.md) | A pool page whose drives are slow to fail gets no answer | Open |
+| [N1841](1841-n1841-a-copy-lands-after-its-host-is-retired.md) | A copy lands after its host is retired | Fixed |
 | [N1860](1860-n1860-a-new-host-needs-an-order-after-an-old-restore.md) | A new host needs an order long after a restore | Open |
+| [N1861](1861-n1861-a-replaced-pool-daemon-takes-segments.md) | A replaced pool daemon's copy counts for a put | Open |
+| [N1880](1880-n1880-a-failed-attempt-begins-a-needless-era.md) | A failed attempt to catch up begins a needless era | Fixed |
 | [N1881](1881-n1881-misread-record-logs-need-an-order.md) | Passing damage to three record logs makes a host wait for an order | Open |
 | [N1900](1900-n1900-a-copy-is-blamed-for-earlier-evictions.md) | A test blames a copy for earlier evictions | Fixed |
 | [N1901](1901-n1901-one-misread-cuts-etcds-log.md) | One misread cuts the end off etcd's log | Fixed |
 | [N1902](1902-n1902-etcds-check-never-reads-the-drive.md) | A member's periodic check never reads its drive | Fixed |
 | [N1903](1903-n1903-a-slow-check-keeps-a-member-out.md) | A slow check keeps a lagging member out for ever | Fixed |
+| [N1910](1910-n1910-an-interrupted-growth-gets-a-disk-refused.md) | An interrupted growth gets an intact disk refused | Fixed |
+| [N1911](1911-n1911-a-torn-write-keeps-etcd-down.md) | A power cut that tears etcd's last write keeps it down | Fixed |
+| [N1912](1912-n1912-the-entry-behind-a-hole-is-not-counted.md) | The only entry behind a hole in etcd's log is not counted | Fixed |
+| [N1913](1913-n1913-a-misread-is-written-over-etcds-log.md) | A misread is written over etcd's log | Open |
+| [N1914](1914-n1914-sudo-locks-the-operator-out.md) | A command run with sudo locks the operator out | Fixed |
+| [N1915](1915-n1915-the-documented-hello-is-refused.md) | A guest that follows the documented steps is refused | Fixed |
+| [N1916](1916-n1916-a-command-waits-for-another-without-a-word.md) | A command waits for another without a word | Fixed |
+| [N1917](1917-n1917-a-limit-on-threads-stops-etcds-leader.md) | A limit on threads stops etcd's leader | Fixed |
+| [N1930](1930-n1930-a-full-epoll-aborts-a-daemon.md) | A host or pool node aborts when epoll takes no more descriptors | Fixed |
+| [N1931](1931-n1931-a-late-thread-aborts-a-daemon.md) | A daemon at its limit on threads aborts at its first large put or its first name | Fixed |
+| [N1932](1932-n1932-unknown-cores-end-the-host-daemon.md) | The host daemon divides by zero if it cannot learn its cores | Fixed |
+| [N1933](1933-n1933-a-failed-listing-aborts-a-host.md) | An error in the middle of a folder's listing aborts a host | Fixed |
+| [N1934](1934-n1934-run-aborts-at-the-limit-on-processes.md) | `tierswap run` aborts if it cannot fork | Fixed |
+| [N1951](1951-n1951-a-restart-hides-a-targets-loss.md) | A restart hides that a migration's target has lost pages | Fixed |
+| [N1952](1952-n1952-a-target-on-a-hung-drive-blocks-starts.md) | A target on a hung drive blocks every start | Fixed |
+| [N1953](1953-n1953-a-shrunken-guest-counts-as-large.md) | A stopped guest counts with memory that it has given up | Fixed |
+| [N1954](1954-n1954-a-bad-start-mark-fails-migrations.md) | One bad byte in a start mark fails migrations | Open |
+| [N1955](1955-n1955-capabilities-are-not-enough.md) | A daemon with the capabilities is told to get them | Open |
+| [N1956](1956-n1956-a-late-rate-undoes-a-change.md) | A domain's late swap rate undoes a later change | Open |
+| [N1957](1957-n1957-a-restart-beside-a-stopped-guest-hangs.md) | A guest that restarts beside a stopped one gets no memory | Open |

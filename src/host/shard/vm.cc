@@ -93,7 +93,7 @@ void Vm::note_read(PageNo page, Tier from, const PackedPage& contents) {
   }
 }
 
-Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need) {
+Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need, Asker asker) {
   const Time start = loop_.now();
   while (pool_reads_ >= tuning::kMaxPoolReadsPerVm && needs_pool(page)) {
     co_await pool_read_ended_.wait_for(tuning::kPoolReadLimitPollInterval);
@@ -104,7 +104,7 @@ Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need) {
     if (counted) pool_awaited_since_ = loop_.now();
     if (counted && pool_reads_-- >= tuning::kMaxPoolReadsPerVm) pool_read_ended_.notify();
   });
-  auto fetched = co_await reader_.fetch(state_, page);
+  auto fetched = co_await reader_.fetch(state_, page, asker);
   if (!fetched && need != Need::prefetch) reader_.forget_failures({state_.id(), page});
   // A memory guest waits for a record that may yet read right. A disk's client gets an error.
   if (!fetched && !spec().is_memory()) fetched.error().code = Code::lost;
@@ -314,7 +314,7 @@ void Vm::prefetch(PageNo page) {
 }
 
 Task<> Vm::fetch_into_dram(PageNo page) {
-  auto fetched = co_await fetch(page, Need::prefetch);
+  auto fetched = co_await fetch(page, Need::prefetch, Asker::read_ahead);
   if (fetched) dram_.offer(state_, page, fetched->contents);
 }
 

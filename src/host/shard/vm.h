@@ -84,7 +84,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
  private:
   PageLocation location_of(PageNo page) const { return state_.table.get(page).location; }
   bool needs_pool(PageNo page) const { return reader_.needs_pool(state_, page); }
-  Task<Result<FetchedPage>> fetch(PageNo page, Need need);
+  Task<Result<FetchedPage>> fetch(PageNo page, Need need, Asker asker = Asker::client);
   Task<Result<FetchedPage>> fetch_recorded(PageNo page, Need need);
   void note_read(PageNo page, Tier from, const PackedPage& contents);
   void note_swap_out(PageNo page, const PackedPage& contents, Change change);

@@ -52,7 +52,8 @@ void PageReader::note_failures(PageRef page, Failures failures) {
 
 // A caller may cancel its read and ask again, so the time of the failed attempts is kept outside
 // the task. Even so, each read asks the device itself at least once.
-Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEntry entry) {
+Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEntry entry,
+                                                Asker asker) {
   const PageRef ref{vm.id(), page};
   Duration tried = time_tried(ref, entry);
   Time counted_until = loop_.now();
@@ -69,7 +70,7 @@ Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEn
     const Time now = loop_.now();
     tried += std::min<Duration>(now - std::exchange(counted_until, now),
                                 tuning::kMaxTimePerRecordAttempt);
-    note_failures(ref, {entry, tried, now});
+    if (asker == Asker::client) note_failures(ref, {entry, tried, now});
     if (retry.attempts() > 1 && tried >= tuning::kMinUnreadableRecordTime) break;
   }
   rare_path<"host: a local record is corrupt">();
@@ -102,7 +103,7 @@ Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEnt
 // The page may be moved, overwritten or freed during the read. A record that authenticates is the
 // version that was asked for, wherever the page has gone since. So the only question afterwards is
 // whether that version is still current.
-Task<Result<FetchedPage>> PageReader::fetch(VmState& vm, PageNo page) {
+Task<Result<FetchedPage>> PageReader::fetch(VmState& vm, PageNo page, Asker asker) {
   if (const PageRef ref{vm.id(), page};
       doubts_.is_in_doubt(ref) && !co_await doubts_.resolve(ref)) {
     co_return fail(Code::corrupt, "the page's record on local NVM is unreadable");
@@ -118,7 +119,7 @@ Task<Result<FetchedPage>> PageReader::fetch(VmState& vm, PageNo page) {
 
     const Tier tier = entry.location.is_local() ? Tier::local : Tier::pool;
     Task<Result<PackedPage>> reading = tier == Tier::local
-                                           ? read_local(vm, page, entry)
+                                           ? read_local(vm, page, entry, asker)
                                            : read_pool(vm, page, entry, Purpose::fetch);
     auto contents = co_await reading;
     const PageEntry latest = vm.table.get(page);

@@ -17,6 +17,9 @@ struct FetchedPage {
   PackedPage contents;
 };
 
+// Read-ahead may have failed long before a client asks, and so uses up none of its retries.
+enum class Asker : uint8_t { client, read_ahead };
+
 class PageReader {
  public:
   // It adds to `corrupt_reads` for each local record that fails its first read.
@@ -33,8 +36,8 @@ class PageReader {
   // The contents are current at the instant that it returns. It waits out an unreachable pool. It
   // fails with `lost` if no record is left, and with `corrupt` if there is one that does not read
   // right for now.
-  Task<Result<FetchedPage>> fetch(VmState& vm, PageNo page);
-  // A fetch goes on with the retries of the last one. After this call, they begin anew.
+  Task<Result<FetchedPage>> fetch(VmState& vm, PageNo page, Asker asker);
+  // A client's fetch goes on with the last one's retries. After this call, they begin anew.
   void forget_failures(PageRef page) { failures_.erase(page); }
 
   // These three implement DirectReader, for any thread.
@@ -71,7 +74,7 @@ class PageReader {
 
   Duration time_tried(PageRef page, PageEntry entry) const;
   void note_failures(PageRef page, Failures failures);
-  Task<Result<PackedPage>> read_local(VmState& vm, PageNo page, PageEntry entry);
+  Task<Result<PackedPage>> read_local(VmState& vm, PageNo page, PageEntry entry, Asker asker);
   Task<Result<PackedPage>> read_pool(VmState& vm, PageNo page, PageEntry entry, Purpose purpose);
 
   Loop& loop_;

@@ -350,6 +350,10 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 |---|---|
 | [1570 Checking an etcd database](1570-checking-an-etcd-database.md) | The supervisor keeps a checksum that etcd lacks |
 | [1700 What the fixes cost](1700-what-the-fixes-after-0-2-0-cost.md) | They stay, although a storm gets a third of its swap-outs |
+| [1862 Drawing the faults behind the known bugs](1862-drawing-the-faults-behind-the-known-bugs.md) | Seeds meet real reboots, reloads, misreads and second faults |
+| [1882 Promises that were only dropped](1882-promises-that-were-only-dropped.md) | The manual states again those that the product keeps |
+| [1883 Judges that can fail](1883-judges-that-can-fail.md) | An excuse follows from the injected faults |
+| [1935 What can end a daemon](1935-what-can-end-a-daemon-or-hang-a-command.md) | A survey of failing system calls, and of commands beside silent nodes |
 
 ## Old terms
 

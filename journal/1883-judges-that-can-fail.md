@@ -49,7 +49,11 @@ All 115 scenarios of the audit were played on df3d5f5a. 109 passed, and `uneven_
 
 The last four passed once their scenarios were mended.
 
-Of the campaign's 24 scenes, one failed: a read was given up after 2 ms (N1884). About 30 fresh seeds were played, on three builds. Three of them failed, all by mistakes in the new faults.
+Of the campaign's 24 scenes, one failed: a read was given up after 2 ms (N1884). About 30 fresh seeds were played, on three builds. Three of them failed by mistakes in the new faults.
+
+**Seed 884005 failed, and that is open.** etcd went back unannounced after one witness had drained, and a second lost its disk. The rebooted host waited for `trust-disk`, as rule 13 of the ledger demands. The campaign's operator has never known that wait.
+
+30 scenarios of recovery and of the pool passed again on a later build, with the first of the fixes to the ledger and the pool.
 
 ## Wrong guesses
 

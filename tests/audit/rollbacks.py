@@ -181,7 +181,7 @@ def witnesses_are_replaced(rig):
             (leaver,) = rig.find(f"pool/{old}")
             leaver.kill()
             rig.nodes.remove(leaver)
-    recover_on_orders(rig, spares)
+    trust_catalog_when_asked(rig)
     read_back(rig, "recent")
 
 

@@ -212,6 +212,8 @@ void LocalLog::note_record(Extent& extent, PageRef page) {
 
 Task<bool> LocalLog::wait_for_room(VmId vm, Deadline timeout) {
   rare_path<"host: a swap-out waits for room">();
+  // The waiting writes may pass between the pacer and the queue, whose clocks then begin again.
+  if (is_overloaded()) overloaded_until_ = loop_.now() + tuning::kOverloadEndsAfter;
   if (pacer_.has_used_share(vm)) {
     co_await pacer_.wait(vm);
     co_return true;

@@ -68,7 +68,9 @@ class LocalLog {
   Task<bool> wait_for_room(VmId vm, Deadline timeout);
   bool has_waiting_writers() const { return !writers_.empty(); }
   // Whether room comes more slowly than swap-outs do. Optional work then stops.
-  bool is_overloaded() const { return writers_.is_standing() || pacer_.is_standing(); }
+  bool is_overloaded() const {
+    return writers_.is_standing() || pacer_.is_standing() || loop_.now() <= overloaded_until_;
+  }
   // The demoter says whether it is making room, and has fallen far behind. Swap-outs are then
   // paced.
   void set_paced(bool is_paced) { is_paced_ = is_paced; }
@@ -157,6 +159,7 @@ class LocalLog {
   bool fails_every_read_ = false;
   std::minstd_rand random_;
   WaitQueue writers_;
+  Time overloaded_until_ = Time::min();
   bool is_paced_ = false;
   WritePacer pacer_{loop_};
   NoProgressTimer no_progress_timer_;

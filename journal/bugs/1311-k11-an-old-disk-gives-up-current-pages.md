@@ -14,7 +14,7 @@ The ledger has one counter for the whole disk, so it cannot say which pages a mi
 
 A recovery keeps the local pages of each memory VM that has a guest. Its first commit names those VMs, and forgets all else in the same step, so a recovery that is cut short keeps them too. That is a new field of disk format 8. A kept page may be stale, and the guest then refuses it, as it does a dead pool copy.
 
-- The catalog's copy of a page wins, unless the old disk already knew that segment and has another version. The pool hears of a guest's dead copies only every 5 s.
+- The catalog's copy of a page wins, unless the old disk already knew that segment and has another version, or has a later version of the same run. The pool hears of a guest's dead copies only every 5 s.
 - If the pool's pages bear another guest's mark, the kept ones are an earlier guest's, and go. Without pool pages, the VM is the old disk's guest's, and any other waits until they are freed. At first such a guest was refused instead, and 7 seeds of 1,000 failed with "refused its own pages".
 - Kept pages go where they would exceed the VM's present quota, or leave the journal no room to index the pool's.
 - A disk that release 0.1.0 wrote last keeps nothing, since that release's guests know no versions.
@@ -23,7 +23,7 @@ A swap disk's local pages are still given up, and no rule could keep one. Take t
 
 ## Test
 
-`GuestOnAnOldDisk` in `lab/sim/run/page_versions_test.cc` runs a guest through the pager. Five of its cases fail without the fix. `LeavesRoomToIndexThePoolPagesOfALaterVm` stopped the daemon with "the journal has no room left" when that guard was taken out. `GetsNoPageOfTheGuestBeforeIt` guards the marks.
+`GuestOnAnOldDisk` in `lab/sim/run/page_versions_test.cc` runs a guest through the pager. Five of its cases fail without the fix. `LeavesRoomToIndexThePoolPagesOfALaterVm` stopped the daemon with "the journal has no room left" when that guard was taken out. `GetsNoPageOfTheGuestBeforeIt` guards the marks. A tester then found N1970, N1971 and N1972, whose tests are in `tests/recovery/kept_pages_test.py`.
 
 ## Cost
 

@@ -20,7 +20,6 @@ void forget_old_pages(Index& index, const IndexWriter& index_writer,
         vm->local_pages == 0)
       continue;
     change.add_vms_kept(spec.id());
-    *change.add_quotas_changed() = spec;
     VmState::Guest guest = vm->guest.with_missed_swap_outs(index_writer.swap_out_base());
     guest.swap_outs = UINT64_MAX;  // So a recovery that begins again adds no range of its own.
     add_guest(change, vm->id(), guest);
@@ -29,6 +28,8 @@ void forget_old_pages(Index& index, const IndexWriter& index_writer,
 
 std::set<Serial> find_known_segments(Index& index, const pb::Catalog& catalog) {
   std::set<Serial> known;
+  // A recovery that was cut short has added the segments, but not their pages.
+  if (index.start_state().recovering()) return known;
   for (const pb::Catalog::Segment& listed : catalog.segments()) {
     const Segment* own = index.segments().find(decode(listed.name()));
     if (own && own->generation >= decode(listed.generation())) known.insert(own->name);

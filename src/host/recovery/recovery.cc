@@ -37,6 +37,12 @@ bool is_removed(const pb::Manifest& manifest, const pb::VmSpec& vm) {
   return vm.is_removed() || shows_removed(manifest, vm);
 }
 
+// Each run counts a VM's versions up from a random point.
+bool is_later_in_one_run(Version one, Version other) {
+  return one > other &&
+         std::to_underlying(one) - std::to_underlying(other) < tuning::kMaxVersionsPerRun;
+}
+
 // What only etcd says of a VM must be what an admission could have written, under that name.
 Task<Result<>> check_record(Registry registry, const pb::Manifest& manifest, const pb::VmSpec& vm) {
   Result<> valid = check_size(vm);
@@ -121,6 +127,7 @@ Task<> Recovery::run() {
       continue;
     }
     add_vm(change, spec, PageLocation::lost());
+    if (index_.find(VmId{spec.id()})) *change.add_quotas_changed() = spec;  // It was kept.
     vms += Footprint::of_vm(spec.size_bytes(), spec.quota_bytes());
   }
   if (const auto fits = check_recovery_fits(vms, nvm_bytes_); !fits) {
@@ -347,6 +354,7 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
     if (undoes_write) on_undone_write_();
     const bool outdates_kept_page =
         !has_index_ && own.location.is_local() &&
+        !is_later_in_one_run(own.version, entry.version) &&
         (own.version == entry.version || !heir_.known_segments.contains(decode(listed.name())));
     const bool is_found =
         (own.location.is_lost() || outdates_kept_page) && (heir_.is_newest || heir_.is_discarded);

@@ -18,6 +18,9 @@ constexpr size_t kSummariesPerBatch = 16;
 constexpr int kGuestMarkAttempts = 4;
 // So many take some 100 KiB of a commit.
 constexpr int kRecoveredSegmentsPerCommit = 4096;
+// A busy VM takes years to swap out so many pages. Two runs begin this close once in 60 million
+// times.
+constexpr uint64_t kMaxVersionsPerRun = uint64_t{1} << 36;
 
 // How long a restart waits for etcd and the pool to object, once the rollback marker has confirmed
 // that the disk is current. It adds to a restart while they are unreachable.

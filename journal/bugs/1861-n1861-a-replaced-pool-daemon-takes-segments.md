@@ -12,8 +12,14 @@ A partner does not compare the sender's incarnation with the latest that it has 
 
 ## Fix
 
-Open, and not tried. A node should refuse a put from an earlier incarnation of its partner, except that a restore of etcd can issue incarnations again.
+A put or refill names its sender's run. If that is not the run which the partner knows, the partner greets the member at its registered address, and takes the put only if that very run answers. So no incarnations are compared, which a restore of etcd can issue twice.
+
+While the partner reaches no daemon at that address, it cannot tell the first daemon from a restarted one behind a cut link, and takes the put as before. Repair then makes the second copy within its usual time.
 
 ## Test
 
-`ReplacedPoolNode.APeerTakesNoSegmentFromItsFirstDaemon`, which is expected to fail. `RepairCountsNoCopyOfItsFirstDaemon` checks the repair.
+`ReplacedPoolNode.APeerTakesNoSegmentFromItsFirstDaemon` failed without the fix. `RepairCountsNoCopyOfItsFirstDaemon` checks the repair.
+
+## Cost
+
+The first puts from a node that has just restarted may take one more round trip.

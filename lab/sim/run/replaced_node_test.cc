@@ -1,6 +1,7 @@
 // A pool node is started on another machine, while its first daemon runs on and cannot reach etcd.
+#include <gtest/gtest.h>
+
 #include "pool/manager/test_pool.h"
-#include "sim/run/test_known_bug.h"
 
 namespace tierswap::sim {
 namespace {
@@ -21,10 +22,8 @@ struct Replacement {
 };
 
 TEST(ReplacedPoolNode, APeerTakesNoSegmentFromItsFirstDaemon) {
-  expect_known_bug("N1861", "the first daemon's copy counts", [] {
-    Replacement run;
-    EXPECT_FALSE(run.owner.put(0, 1, 1)) << "the first daemon's copy counts";
-  });
+  Replacement run;
+  EXPECT_FALSE(run.owner.put(0, 1, 1)) << "the first daemon's copy counts";
 }
 
 TEST(ReplacedPoolNode, RepairCountsNoCopyOfItsFirstDaemon) {

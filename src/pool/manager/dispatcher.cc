@@ -47,6 +47,17 @@ std::optional<pb::Reply> check_fence(Fences& fences, const pb::Request& request)
   return {};
 }
 
+// A daemon that is cut off from etcd may not know of its successor, and no put may rest on it. One
+// that has only just restarted looks the same until its member's address has been asked again.
+Task<bool> is_replaced(Peers& peers, InventoryVersion caller) {
+  const std::optional<InventoryVersion> known = peers.version_of(caller.node);
+  if (!known || known->run == caller.run) co_return false;
+  pb::Request heartbeat;
+  heartbeat.mutable_replica_query();
+  const pb::Reply reply = co_await peers.call(caller.node, std::move(heartbeat));
+  co_return reply.has_inventory_version() && reply.inventory_version().run() != caller.run;
+}
+
 Task<pb::Reply> read_segment(SegmentStore& store, OwnerId owner, pb::ReadSegment read) {
   const SegmentKey key{owner, decode(read.name())};
   pb::Reply reply;
@@ -190,6 +201,9 @@ Task<pb::Reply> PeerDispatcher::answer(PoolNodeId caller, pb::Request request, P
   // host's put may rest on it.
   if (membership_.has_left(caller) && (!membership_.drains_again(caller) || is_relayed(request)))
     co_return retired(state_, node_name(caller));
+  if (is_relayed(request) &&
+      co_await is_replaced(peers_, decode(caller, request.inventory_version())))
+    co_return error_reply({Code::conflict, "another process serves as " + node_name(caller)});
   Bytes receipt = std::move(checked.receipt);
   pb::Reply reply = co_await dispatch(caller, std::move(request), std::move(checked));
   if (outcome(reply) && !receipt.empty()) reply.set_receipt(std::move(receipt));

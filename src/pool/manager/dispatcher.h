@@ -73,7 +73,7 @@ class OwnerDispatcher {
 class PeerDispatcher {
  public:
   PeerDispatcher(const PoolState& state, SegmentStore& store, Fences& fences,
-                 const Membership& membership, const Peers& peers, LedgerStore& ledgers,
+                 const Membership& membership, Peers& peers, LedgerStore& ledgers,
                  const LedgerRepair& ledger_repair, const CatchUp& catch_up, Scrub& scrub,
                  ReplicaReporter& reporter, SegmentForwarder& segment_forwarder,
                  const Borrowing& borrowing)
@@ -99,7 +99,7 @@ class PeerDispatcher {
   SegmentStore& store_;
   Fences& fences_;
   const Membership& membership_;
-  const Peers& peers_;
+  Peers& peers_;
   LedgerStore& ledgers_;
   const LedgerRepair& ledger_repair_;
   const CatchUp& catch_up_;

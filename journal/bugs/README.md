@@ -509,12 +509,14 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1820](1820-n1820-a-damaged-commit-passes-for-torn.md) | A damaged last commit passes for torn, although a pool node knows of it | Fixed |
 | [N1821](1821-n1821-a-witness-does-not-save-a-root.md) | A witness that has a head without its catalog does not save the root | Fixed |
 | [N1822](1822-n1822-a-rebooted-witness-beside-a-lost-majority.md) | A recovery believes a rebooted witness beside two that have lost their disks | Fixed |
+| [N1823](1823-n1823-an-overloaded-host-prefetches.md) | An overloaded host prefetches | Fixed |
 | [N1840](1840-n1840-a-slowly-failing-pool-page-gets-no-answer.md) | A pool page whose drives are slow to fail gets no answer | Open |
 | [N1841](1841-n1841-a-copy-lands-after-its-host-is-retired.md) | A copy lands after its host is retired | Fixed |
 | [N1860](1860-n1860-a-new-host-needs-an-order-after-an-old-restore.md) | A new host needs an order long after a restore | Open |
-| [N1861](1861-n1861-a-replaced-pool-daemon-takes-segments.md) | A replaced pool daemon's copy counts for a put | Open |
+| [N1861](1861-n1861-a-replaced-pool-daemon-takes-segments.md) | A replaced pool daemon's copy counts for a put | Fixed |
 | [N1880](1880-n1880-a-failed-attempt-begins-a-needless-era.md) | A failed attempt to catch up begins a needless era | Fixed |
 | [N1881](1881-n1881-misread-record-logs-need-an-order.md) | Passing damage to three record logs makes a host wait for an order | Open |
+| [N1884](1884-n1884-read-ahead-uses-up-retries.md) | Failed read-ahead makes a later read an error at once | Fixed |
 | [N1900](1900-n1900-a-copy-is-blamed-for-earlier-evictions.md) | A test blames a copy for earlier evictions | Fixed |
 | [N1901](1901-n1901-one-misread-cuts-etcds-log.md) | One misread cuts the end off etcd's log | Fixed |
 | [N1902](1902-n1902-etcds-check-never-reads-the-drive.md) | A member's periodic check never reads its drive | Fixed |
@@ -539,3 +541,6 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1955](1955-n1955-capabilities-are-not-enough.md) | A daemon with the capabilities is told to get them | Open |
 | [N1956](1956-n1956-a-late-rate-undoes-a-change.md) | A domain's late swap rate undoes a later change | Open |
 | [N1957](1957-n1957-a-restart-beside-a-stopped-guest-hangs.md) | A guest that restarts beside a stopped one gets no memory | Open |
+| [N1970](1970-n1970-a-second-recovery-prefers-stale-pages.md) | A recovery that begins again prefers stale local pages | Fixed |
+| [N1971](1971-n1971-demoted-stale-pages-displace-current-ones.md) | An old disk's stale pages displace the right disk's | Open |
+| [N1972](1972-n1972-keeping-pages-counts-as-a-change.md) | Keeping pages on an old disk counts as a change | Fixed |

@@ -18,7 +18,7 @@ While the partner reaches no daemon at that address, it cannot tell the first da
 
 ## Test
 
-`ReplacedPoolNode.APeerTakesNoSegmentFromItsFirstDaemon` failed without the fix. `RepairCountsNoCopyOfItsFirstDaemon` checks the repair.
+`ReplacedPoolNode.APeerTakesNoSegmentFromItsFirstDaemon` failed without the fix. `RepairCountsNoCopyOfItsFirstDaemon` checks the repair. `NorWhileItIsCutFromTheSecond` shows what is left, as an expected failure.
 
 ## Cost
 

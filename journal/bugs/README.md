@@ -427,7 +427,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [K14](1314-k14-guests-of-the-first-release.md) | A guest that 0.1.0 started lacks two later safeguards | Fixed |
 | [K15](1315-k15-a-marker-of-the-first-release-confirms-an-old-disk.md) | A marker of 0.1.0 confirms an old disk of the same length | Fixed |
 | [K16](1316-k16-one-dead-node-after-a-power-cut.md) | After a general power cut, one dead pool node keeps every host from serving | Open |
-| [K17](1317-k17-an-old-disk-after-a-cold-start-needs-an-order.md) | After a cold start of etcd, a host with an old disk waits for an order | Fixed |
+| [K17](1317-k17-an-old-disk-after-a-cold-start-needs-an-order.md) | After a cold start of etcd, a host with an old disk waits for an order | Open |
 | [K18](1318-k18-drained-witnesses-need-an-order.md) | A host waits for an order after most of its witnesses have drained | Fixed |
 | [K19](1319-k19-one-dead-witness-beside-an-external-etcd.md) | With an external etcd, one dead pool node blocks a rebooted host | Open |
 | [K20](1320-k20-a-rebooted-quorum-waits-for-the-absent-member.md) | A rebooted quorum of etcd waits for the absent member | Open |
@@ -513,7 +513,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1840](1840-n1840-a-slowly-failing-pool-page-gets-no-answer.md) | A pool page whose drives are slow to fail gets no answer | Open |
 | [N1841](1841-n1841-a-copy-lands-after-its-host-is-retired.md) | A copy lands after its host is retired | Fixed |
 | [N1860](1860-n1860-a-new-host-needs-an-order-after-an-old-restore.md) | A new host needs an order long after a restore | Open |
-| [N1861](1861-n1861-a-replaced-pool-daemon-takes-segments.md) | A replaced pool daemon's copy counts for a put | Fixed |
+| [N1861](1861-n1861-a-replaced-pool-daemon-takes-segments.md) | A replaced pool daemon's copy counts for a put | Open |
 | [N1880](1880-n1880-a-failed-attempt-begins-a-needless-era.md) | A failed attempt to catch up begins a needless era | Fixed |
 | [N1881](1881-n1881-misread-record-logs-need-an-order.md) | Passing damage to three record logs makes a host wait for an order | Open |
 | [N1884](1884-n1884-read-ahead-uses-up-retries.md) | Failed read-ahead makes a later read an error at once | Fixed |
@@ -521,6 +521,8 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1901](1901-n1901-one-misread-cuts-etcds-log.md) | One misread cuts the end off etcd's log | Fixed |
 | [N1902](1902-n1902-etcds-check-never-reads-the-drive.md) | A member's periodic check never reads its drive | Fixed |
 | [N1903](1903-n1903-a-slow-check-keeps-a-member-out.md) | A slow check keeps a lagging member out for ever | Fixed |
+| [N1904](1904-n1904-a-deleted-root-passes-for-a-restore.md) | Deleting a damaged root passes for a restore | Open |
+| [N1905](1905-n1905-room-is-older-than-promised.md) | `room_bytes` is older than ten seconds | Open |
 | [N1910](1910-n1910-an-interrupted-growth-gets-a-disk-refused.md) | An interrupted growth gets an intact disk refused | Fixed |
 | [N1911](1911-n1911-a-torn-write-keeps-etcd-down.md) | A power cut that tears etcd's last write keeps it down | Fixed |
 | [N1912](1912-n1912-the-entry-behind-a-hole-is-not-counted.md) | The only entry behind a hole in etcd's log is not counted | Fixed |
@@ -544,3 +546,9 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1970](1970-n1970-a-second-recovery-prefers-stale-pages.md) | A recovery that begins again prefers stale local pages | Fixed |
 | [N1971](1971-n1971-demoted-stale-pages-displace-current-ones.md) | An old disk's stale pages displace the right disk's | Open |
 | [N1972](1972-n1972-keeping-pages-counts-as-a-change.md) | Keeping pages on an old disk counts as a change | Fixed |
+| [N1973](1973-n1973-damaged-pool-pages-cost-kept-ones.md) | Damaged pool pages cost a guest its kept pages | Open |
+| [N1974](1974-n1974-a-lower-quota-costs-needed-pages.md) | A lower quota costs kept pages that the guest needs | Open |
+| [N1981](1981-n1981-a-full-node-mends-no-packed-copy.md) | A full node never mends a packed copy | Open |
+| [N1982](1982-n1982-a-whole-copy-without-its-release.md) | A whole copy that missed its release is not mended from a packed one | Open |
+| [N1983](1983-n1983-an-old-node-refuses-packed-copies.md) | A pool node of 0.2.0 refuses packed copies | Open |
+| [N1984](1984-n1984-a-bad-summary-beside-a-packed-copy.md) | A whole copy's last block is not mended from a packed one | Open |

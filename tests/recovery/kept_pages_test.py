@@ -1,10 +1,12 @@
 """Keeping a paged guest's pages on an old disk must cost no page that is current."""
 
 import contextlib
+import mmap
 import random
 import threading
 import unittest
 from collections.abc import Iterator
+from pathlib import Path
 
 from tests.harness.cluster import Cluster
 from tests.harness.known_bugs import known_bug
@@ -17,6 +19,7 @@ HOST = "host/0"
 MIB = 1 << 20
 PAGES, RESIDENT, CHANGED = 1024, 256, 256
 NEIGHBOUR_MIB = 16
+SAMPLE = 32
 SIZES = {"host_nvm": "8MiB", "host_dram": "0", "pool_node_nvm": "32MiB"}
 
 
@@ -36,8 +39,8 @@ class KeptPages(unittest.TestCase):
         self.old = self.cluster.snapshot(HOST)
         self.save(2)
 
-    def save(self, version: int) -> None:
-        for page in range(CHANGED):
+    def save(self, version: int, first: int = 0) -> None:
+        for page in range(first, CHANGED):
             self.guest.write(page, contents(page, version))
 
         def push_out() -> bool:
@@ -58,6 +61,20 @@ class KeptPages(unittest.TestCase):
 
         wait_until(push, "the guest's pages to move to the pool")
 
+    def damage_pool_copies(self, snapshot: str) -> None:
+        """Of the records on that copy of the host's disk. A record keeps its bytes when it moves."""
+        local = Path(snapshot, "nvm0").read_bytes()
+        blocks = [block for at in range(0, len(local), PAGE) if (block := local[at:at + PAGE]).count(0) < PAGE // 32]
+        samples = {block[at:at + SAMPLE] for block in blocks for at in range(PAGE - SAMPLE)} - {bytes(SAMPLE)}
+        pool = [name for name in self.cluster.nodes if name.startswith("pool/")]
+        self.cluster.kill(*pool)
+        for name in pool:
+            with (self.cluster.node(name).data / "nvm0").open("r+b") as file, mmap.mmap(file.fileno(), 0) as disk:
+                for at in range(0, len(disk), PAGE // 4):
+                    if disk[at:at + SAMPLE] in samples:
+                        disk[at] ^= 1
+        self.cluster.restart(*pool)
+
     @contextlib.contextmanager
     def on_the_old_disk(self) -> Iterator[None]:
         cluster, right = self.cluster, self.cluster.scratch / "right"
@@ -65,13 +82,13 @@ class KeptPages(unittest.TestCase):
         yield
         cluster.crash(HOST, lambda name: cluster.roll_back(name, right))
 
-    def expect_version_2(self) -> None:
-        found = []
-        reader = threading.Thread(target=lambda: found.extend(map(self.guest.read, range(CHANGED))), daemon=True)
+    def expect_version(self, version: int, first: int = 0) -> None:
+        pages, found = range(first, CHANGED), []
+        reader = threading.Thread(target=lambda: found.extend(map(self.guest.read, pages)), daemon=True)
         reader.start()
         wait_until(lambda: self.guest.stopped or not reader.is_alive(), "the guest to read its pages")
         self.assertIsNone(self.guest.stopped)
-        self.assertTrue(found == [contents(page, 2) for page in range(CHANGED)], "a page reads wrong")
+        self.assertTrue(found == [contents(page, version) for page in pages], "a page reads wrong")
 
     def test_a_recovery_that_begins_again_keeps_the_current_pool_pages(self) -> None:
         cluster = self.cluster
@@ -84,12 +101,12 @@ class KeptPages(unittest.TestCase):
         cluster.restart(HOST)
         cluster.restart("pool/0", "pool/1")
         cluster.wait_healthy()
-        self.expect_version_2()
+        self.expect_version(2)
 
     def test_the_right_disk_keeps_its_pages_after_a_neighbour_wrote_on_the_old_one(self) -> None:
         with self.on_the_old_disk():
             self.push_to_the_pool()
-        self.expect_version_2()
+        self.expect_version(2)
 
     @known_bug("N1971", "the copy that is left is not the one that the guest saved")
     def test_also_if_another_run_of_the_daemon_has_saved_them(self) -> None:
@@ -98,7 +115,7 @@ class KeptPages(unittest.TestCase):
         self.save(2)
         with self.on_the_old_disk():
             self.push_to_the_pool()
-        self.expect_version_2()
+        self.expect_version(2)
 
     def test_a_start_on_the_old_disk_that_changes_nothing_costs_a_swap_disk_nothing(self) -> None:
         with NbdClient(self.neighbour) as disk:
@@ -108,6 +125,38 @@ class KeptPages(unittest.TestCase):
         with NbdClient(self.neighbour) as disk:
             self.assertEqual(disk.ask(READ, 0, PAGE), 0, "the swap disk's page is lost")
             self.assertTrue(disk.receive(PAGE) == contents(0, 3), "a page reads wrong")
+
+    @known_bug("N1973", "no copy of it is left")
+    def test_damaged_pool_pages_cost_no_local_page(self) -> None:
+        cluster, damaged = self.cluster, 8
+        records = cluster.snapshot(HOST)
+        self.push_to_the_pool()
+        self.save(3, first=damaged)
+        old = cluster.snapshot(HOST)
+        cluster.add_vm("later", size=MIB)
+        cluster.kill(HOST)
+        self.damage_pool_copies(records)
+        cluster.roll_back(HOST, old)
+        cluster.restart(HOST)
+        cluster.served_vms()
+        self.expect_version(3, first=damaged)
+
+    @known_bug("N1974", "no copy of it is left")
+    def test_a_lower_quota_costs_no_page_that_the_guest_needs(self) -> None:
+        cluster, quota = self.cluster, (PAGES - RESIDENT // 2) * PAGE
+        for page in range(CHANGED, PAGES):
+            self.guest.write(page, contents(page, 2))
+
+        def read_pages_back() -> bool:
+            for page in range(CHANGED, PAGES):
+                self.guest.read(page)
+            return cluster.vm("web")["used_bytes"] == PAGES * PAGE
+
+        wait_until(read_pages_back, "the resident pages to have stored copies")
+        old = cluster.snapshot(HOST)
+        cluster.command("vm", "set", "web", "--quota", quota)
+        cluster.crash(HOST, lambda name: cluster.roll_back(name, old))
+        self.expect_version(2)
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "pool/manager/test_pool.h"
+#include "sim/run/test_known_bug.h"
 
 namespace tierswap::sim {
 namespace {
@@ -24,6 +25,15 @@ struct Replacement {
 TEST(ReplacedPoolNode, APeerTakesNoSegmentFromItsFirstDaemon) {
   Replacement run;
   EXPECT_FALSE(run.owner.put(0, 1, 1)) << "the first daemon's copy counts";
+}
+
+TEST(ReplacedPoolNode, NorWhileItIsCutFromTheSecond) {
+  expect_known_bug("N1861", "the first daemon's copy counts", [] {
+    Replacement run;
+    run.pool.world.fabric.cut(run.pool.nodes[1].computer.port, run.machine.port);
+    run.pool.world.run_for(10s);
+    EXPECT_FALSE(run.owner.put(0, 1, 1)) << "the first daemon's copy counts";
+  });
 }
 
 TEST(ReplacedPoolNode, RepairCountsNoCopyOfItsFirstDaemon) {

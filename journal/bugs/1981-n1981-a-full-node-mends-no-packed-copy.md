@@ -1,0 +1,19 @@
+# N1981: A full node never mends a packed copy
+
+Found by an independent tester (a model) of the pool's fixes, on real processes, with the pages' host down. It came with the fix for X17.
+
+## How it showed
+
+On a node that repairs had filled, bad blocks of packed copies stayed bad beside a good partner (2 runs of 2).
+
+## Cause
+
+Packing uses only variants that are on the disk, and those are admitted as repairs, which have no room.
+
+## Open
+
+Not tried yet: pack from the right bytes in memory. X17's fix stays, since without it such pages got no second copy at all.
+
+## Test
+
+`PackedDamage.IsMendedOnANodeThatRepairsHaveFilled` is expected to fail.

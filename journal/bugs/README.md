@@ -523,6 +523,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1903](1903-n1903-a-slow-check-keeps-a-member-out.md) | A slow check keeps a lagging member out for ever | Fixed |
 | [N1904](1904-n1904-a-deleted-root-passes-for-a-restore.md) | Deleting a damaged root passes for a restore | Open |
 | [N1905](1905-n1905-room-is-older-than-promised.md) | `room_bytes` is older than ten seconds | Open |
+| [N1906](1906-n1906-a-test-kills-a-host-before-it-sees-a-hang-up.md) | A test kills a host before that has seen its client leave | Fixed |
 | [N1910](1910-n1910-an-interrupted-growth-gets-a-disk-refused.md) | An interrupted growth gets an intact disk refused | Fixed |
 | [N1911](1911-n1911-a-torn-write-keeps-etcd-down.md) | A power cut that tears etcd's last write keeps it down | Fixed |
 | [N1912](1912-n1912-the-entry-behind-a-hole-is-not-counted.md) | The only entry behind a hole in etcd's log is not counted | Fixed |

@@ -21,6 +21,7 @@ class LongRemoval(unittest.TestCase):
                 for page in range(first, first + BATCH):
                     disk.send(WRITE, page * SPACING, PAGE, b"\1" * PAGE)
                 self.assertFalse(any([disk.next_reply()[1] for _ in range(BATCH)]))
+        wait_until(lambda: not cluster.vm("large")["in_use"], "the host to notice that its client has left")
         cluster.node("host/0").configure(nvm_write_us=300_000)
         cluster.crash("host/0")
         self.assertEqual(cluster.vm("large")["used_bytes"], PAGES * PAGE)

@@ -31,7 +31,7 @@ False alarms are the danger. Five campaigns of faults and power cuts, with 109 r
 
 ## What it does not cover
 
-- A database that goes bad in service answers operators until the next check. It answers nodes only if it is the sole member's.
+- A database that goes bad in service answers `etcdctl` until the next check, but no node or command.
 - A compaction beyond the seal voids it until the next check, as does a snapshot from the leader for the changes since. The same holds for the first start of a disk without a seal, once its log has been purged. The structure is still checked, and the other members are still asked.
 - A bit that flips between a leader's check of its database and the transfer to a lagging member is sealed there. It stays unless a majority disagrees.
 

@@ -37,3 +37,18 @@ Nearly all of the storm's added stall is waiting for a frame, and the rate is th
 So calls overlap well, but on busy cores each takes 13 to 22 ms, and holds its worker that long. The daemon has 8 workers and batches of 64 pages, as in the second row, and the storm's rate is of that order. `surge` itself was not timed without the search, so this is still no proof.
 
 The fixes stay, since each closed a loss of data. Searching on threads other than the workers, or in larger batches, is left to try.
+
+## With the later fixes
+
+0.2.0 and ab0568f8 ran in turn on the same kind of machine, twice each. [N1595's fix](bugs/1595-n1595-a-real-time-thread-stalls-every-eviction.md) has given the storm its swap-outs back.
+
+| | 0.2.0 | With the fixes |
+|---|---|---|
+| `servers`: mean stall, % | 1.48, 1.48 | 1.45, 1.45 |
+| Its median swap-out, ms | 3.9, 4.0 | 4.6, 4.9 |
+| Its swap-out p99.9, ms | 29, 32 | 40, 52 |
+| Its daemons' processor time, s | 73, 71 | 79, 79 |
+| `surge`: mean stall, % | 23.5, 23.1 | 18.2, 24.1 |
+| Its swap-out p99.9, ms | 447, 487 | 562, 531 |
+| Swap disk: local writes a second, depth 1 | 890, 840 | 849 (one run) |
+| The same at depth 32 | 13,270, 13,520 | 11,431 (one run) |

@@ -52,6 +52,7 @@ The last four passed once their scenarios were mended.
 Of the campaign's 24 scenes, one failed: a read was given up after 2 ms (N1884). About 30 fresh seeds were played, on three builds. Three of them failed by mistakes in the new faults.
 
 **Seed 884005 failed, and that is open.** etcd went back unannounced after one witness had drained, and a second lost its disk. The rebooted host waited for `trust-disk`, as rule 13 of the ledger demands. The campaign's operator has never known that wait.
+It failed in the same way on 86098a6b, with no wrong page: since the backup, pool/1 had been retired and wiped, and pool/3 had lost its disk. We tried letting the operator give the order after those faults. An independent reviewer (a model) called that a wider check, since it allowed the wait without demanding it, and the campaign cannot tell which nodes rule 13 counts as lost. So the check stays as it was, and a seed that draws these faults fails it.
 
 30 scenarios of recovery and of the pool passed again on a later build, with the first of the fixes to the ledger and the pool.
 

@@ -354,6 +354,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [1882 Promises that were only dropped](1882-promises-that-were-only-dropped.md) | The manual states again those that the product keeps |
 | [1883 Judges that can fail](1883-judges-that-can-fail.md) | An excuse follows from the injected faults |
 | [1935 What can end a daemon](1935-what-can-end-a-daemon-or-hang-a-command.md) | A survey of failing system calls, and of commands beside silent nodes |
+| [2300 Eighteen contradictions](2300-eighteen-contradictions.md) | The stronger promise stays wherever a right answer allows it |
 
 ## Old terms
 

@@ -34,6 +34,16 @@ layer(host/nbd USES attach host/swap)
 layer(host/config USES daemon host/swap)
 layer(host/daemon USES advice host/config host/nbd host/pager host/shard launch)
 
+# The pager's BPF program, as a list of bytes for reference_counter.cc.
+set(counter ${CMAKE_BINARY_DIR}/generated/reference_counter.bpf)
+add_custom_command(OUTPUT ${counter}.inc DEPENDS host/pager/reference_counter.bpf.c VERBATIM
+  COMMAND ${CMAKE_CXX_COMPILER} -x c --target=bpf -O2 -g -Wall -Werror -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=
+          -isystem /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}
+          -c ${CMAKE_CURRENT_SOURCE_DIR}/host/pager/reference_counter.bpf.c -o ${counter}.o
+  COMMAND od -An -v -tu1 ${counter}.o | sed -E "s/[0-9]+/&,/g" > ${counter}.inc)
+target_sources(host_pager PRIVATE ${counter}.inc)
+target_link_libraries(host_pager PRIVATE bpf)
+
 # The pool node daemon.
 layer(pool/store USES journal)
 layer(pool/owners USES pool/store registry)

@@ -15,30 +15,32 @@ Nodes keep and copy whole segments. Only the owner reclaims dead records, and in
 
 **A host says which slots are dead for good, while it runs.** Each second it looks for segments of which a further sixteenth has died. It waits for all that the drop of a whole segment needs, and sends each holder a signed *release*, with the slots that it may still need. The node journals that, and passes it on with a copy.
 
+A swap disk's free is answered only after such a round, once a 32nd of the host's pool bytes has died since the last. It waits for 0.5 s at most.
+Holders also pass releases to each other ([N1982](1982-n1982-a-whole-copy-without-its-release.md)), and a full node keeps them in an eighth of its reserve.
+
 **A node that is short of room packs such copies.** It writes the summary and the needed records to new extents, reads them back, and only then gives up the former ones. Offsets and block checksums stay those of the whole segment, so reads, the scrub and variants work as before.
 A receiver refuses a copy that omits a record without the owner's signature. [The pool's README](../../src/pool/README.md#while-the-owner-is-down) has the rules.
 
 **What is left.** These records keep their room until their host runs, and has made a change:
 
-- those that die in its last second, or its last five if a paged guest frees them, or while it lacks a majority of its witnesses;
-- those on a holder that is down, or has no room for new data, until the host stops;
+- those that are overwritten in its last second, or its last five if a paged guest frees them, or while it lacks a majority of its witnesses;
 - those of a host that runs 0.2.0, or that spares its segments after a reboot ([Z17](1217-z17-a-rebooted-host-keeps-dead-segments.md)).
-
-To try: answer a large free only after its releases, and let holders pass releases to each other.
 
 ## Test
 
 `StoppedHost.ItsFreedPagesGiveWayToSecondCopies` plays the tester's case in the simulator, and reads every page after the second lost disk.
-`HostThatDiesAtOnce` is the same without the releases, since the host dies before its next round. It is expected to fail.
+In `HostThatDiesAtOnce` the host dies as soon as its last free is answered. `.ItsLastFreesGiveWayToSecondCopies` was an expected failure, and `.SoDoThoseOfAPagedGuest` is one.
 `DeadRecords` was the expected failure. Its owner now sends releases, as a host does.
 `Packing` and `UnlikeCopies` have restarts, refills, forgeries, damage and drains. `Releases` has the hosts that must send none.
 
 ## Cost
 
 Disk 8 and protocol 7 have new fields. A release takes a signature, and about 100 bytes and a bit for each slot in each holder's journal. A host whose pool pages are dying commits, and makes a catalog, up to once more each second.
-A packed copy is written once by each node that packs it, and once more by its host when that returns. Its reads go through the node's loop. A bad block in it is mended by writing all of it anew, which needs room.
+A packed copy is written once by each node that packs it, and once more by its host when that returns. A large free takes up to 0.5 s longer. A bad block in it is mended by writing all of it anew, which needs room.
 
 ## What failed
+
+Early rounds for a paged guest's large frees were built and undone: they cut short the batches of its catalogs, which `PageVersions.DeadPoolPagesAreReportedInBatches` demands.
 
 These were rejected on paper.
 

@@ -8,7 +8,7 @@ A guest used at most 81 MiB of a quota of 144 MiB, on a disk of 4 GiB. During th
 
 ## Cause
 
-QEMU 7.2 drops a guest's discards while it mirrors the disk. They never reach the daemon, so the dead slots stay charged, and are copied.
+QEMU 7.2 drops a guest's discards while it mirrors the disk, since it opens the mirror's filter node without `BDRV_O_UNMAP` (`block/mirror.c`). They never reach the daemon, so the dead slots stay charged, and are copied.
 
 ## Fix
 
@@ -20,7 +20,9 @@ None: **this bug is open.** It cannot happen to a disk whose quota is its size.
 
 ## What failed
 
-Both were judged on paper only.
+Tried: reopening that filter with `discard=unmap`. QEMU 7.2 refuses, through `blockdev-reopen` and through `qemu-io`. A write of zeros does pass the filter and frees the pages, but a swapping kernel sends only discards.
+
+Two more were judged on paper only.
 
 - Room up to the disk's size while it is copied. The source's daemon does not know of the copy, and no VM may exceed its reserved quota. The lost discards are never repeated, so the target would need that room for good.
 - Refusing to move a disk whose quota is below its size. That refuses moves that work today, of every guest that is not swapping busily, and quotas are promised to follow a disk.

@@ -12,7 +12,7 @@ With etcd down, a domain with its own VM and `TIERSWAP_SWAP_RATE` had neither st
 
 ## Fix
 
-The domain starts after one attempt. The rate stays pending in the guest's record, and the daemon sets it once etcd is back.
+The rate is set without etcd. A first fix left it pending until etcd was back, which caused [N1956](1956-n1956-a-late-rate-undoes-a-change.md).
 
 ## Test
 
@@ -20,4 +20,4 @@ The domain starts after one attempt. The rate stays pending in the guest's recor
 
 ## Cost
 
-Until etcd is back, the guest has its VM's former rate.
+See N1956.

@@ -12,8 +12,12 @@ Uncommitted drops fill the list of 768. `Ledger::await_reach` takes that for a f
 
 ## Fix
 
-Open. None was tried. Count a commit that is under way as progress.
+A full list is no failure while some of its drops await their commit and the pool is in reach.
 
 ## Test
 
-`StalledDrive.RefusesNoOverwriteOfAPoolPage` is expected to fail. In the simulator it failed with all of 24 seeds, and passed without the stall.
+`StalledDrive.RefusesNoOverwriteOfAPoolPage` fails without the fix. The tester's script now passes.
+
+## Cost
+
+None.

@@ -12,8 +12,12 @@ The stalled commit keeps the trimmed pages busy. The demoter finds nothing to mo
 
 ## Fix
 
-Open. None was tried. Count a commit that is under way as progress.
+That of [Z13](1213-z13-a-stalled-drive-refuses-writes-without-a-pool.md): the timeout stands still while the drive is at work.
 
 ## Test
 
-`StalledDrive.RefusesNoWriteBesideAnotherVmsTrim` is expected to fail. In the simulator it failed with all of 24 seeds, and passed without the stall.
+`StalledDrive.RefusesNoWriteBesideAnotherVmsTrim` fails without the fix. The tester's script now passes.
+
+## Cost
+
+As for Z13.

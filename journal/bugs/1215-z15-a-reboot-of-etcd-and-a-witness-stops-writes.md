@@ -19,10 +19,12 @@ Two ways to end the wait were tried in `ledger.pml`, and Spin found a stale page
 - Counting a rebooted witness that has its old disk id (`ROLL_CALL_NAMES_THE_BOOT`). That node and etcd may have gone back from a take-over, of which the silent node still knows.
 - Renewing the lease without etcd once every pool node answers (`LEASE_NAMES_THE_BOOT`). Two rebooted nodes may have forgotten a successor, of which etcd still knows.
 
-One way was not built. A host that still holds its lease when it sees a cold start might skip the roll call, since a successor's start would begin again. That helps only if the reboot takes under 30 s.
+A third way was built, and taken out again. A host that still holds its lease when it sees a cold start would skip the roll call, since no successor has served, and one that waits begins again. Spin passed seven instances with it, and found a stale page in the first whose starts may be cut short (`TRY=NO_ROLL_CALL_UNDER_A_LEASE`). The successor's first commit has raised its disk above every head that the old daemon can write. So when it begins again, it misses the writes since.
+
+To mend that, a start would have to believe heads that a fenced daemon may have sent, and give up a current disk for them. It would help only if the reboot takes under 30 s.
 
 ## Test
 
 `LedgerLimits.ASwapDiskOutlastsARebootOfEtcdAndOneWitnessBesideADeadOne` is expected to fail. In the simulator it failed with all of 12 seeds, and passed without the cold start of etcd.
 
-`RebootedWitness` plays both waits, each with and without a forgotten successor. It fails on the former texts.
+`RebootedWitness` plays both waits, each with and without a forgotten successor. It fails on the former texts. `ColdStartUnderALease` plays the third way's stale page.

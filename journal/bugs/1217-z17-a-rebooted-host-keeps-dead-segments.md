@@ -14,11 +14,11 @@ A host that may have moved deletes no segment until its first change, since gues
 
 The flag now ends with the first change, so a later restart spares nothing.
 
-This is a fix in part. After the reboot itself, the segments still stay until the host's first change, such as a guest's swap-out or a new VM.
+This is a fix in part. After a reboot, the segments still stay until the host's first change.
 
 ## Test
 
-`SparedSegments.ARebootBeforeTheLastChangeSparesNone` fails without the fix. `AnIdleHostFreesThemAfterAReboot` is expected to fail.
+`SparedSegments.ARebootBeforeTheLastChangeSparesNone` fails without the fix. `ACloneWithACurrentCopyOfTheDiskKeepsThemThroughItsReboots` and `SoDoesOneWithTheSameHardwareId` guard the other side. `AnIdleHostFreesThemAfterAReboot` and `AnIdleHostFreesThemThoughItsHardwareIsUnknown` are expected to fail.
 
 ## Cost
 
@@ -26,4 +26,11 @@ None.
 
 ## What failed
 
-On paper: setting the flag only for another machine id. A clone with a current copy of the disk looks exactly like a reboot, and would delete the pool pages of guests that still run on the original. [Asking for a live daemon](1306-k6-a-replaced-clone-takes-the-host-back.md) does not settle it, since paged guests outlive their daemon. Dead space costs less than lost pages.
+For a while, a reboot did not set the flag if the disk was current and the last head named [the same hardware](1306-k6-a-replaced-clone-takes-the-host-back.md). That freed the space, and the tester's script passed.
+But a virtual machine that is cloned with its UUID, its MAC addresses and a current disk looks the same. In the simulator, such a clone deleted every pool page of the original's paged guest before it had changed anything, which release 0.2.0 does not do. A loss is worse than dead space, so that part was undone. `SoDoesOneWithTheSameHardwareId` fails with it.
+
+[Asking for a live daemon](1306-k6-a-replaced-clone-takes-the-host-back.md) would not settle it, since paged guests outlive their daemon.
+
+## Left to try
+
+Nothing that is safe. No evidence tells a reboot from such a clone.

@@ -10,10 +10,14 @@ A DIMM was refused for lack of DRAM, and its VM still had its quota 10 s later. 
 
 `LaunchServer::provide_plugged_ram` adds the VM before DRAM is checked. Its launcher is the living QEMU, so it is given a minute to start.
 
-## Open
+## Fix
 
-The fix left to try: check DRAM first, or give such a VM a deadline of seconds.
+A memory socket reports that it has refused a guest, and the host then removes that transient VM at its next look. A DIMM that never attaches, as when QEMU has stopped waiting, keeps its VM for 10 s instead of 60.
 
 ## Test
 
-`LimitsOfADimm.test_a_refused_one_keeps_no_quota` in `tests/hypervisors/domain_limits_test.py` is expected to fail. It passes with its trigger left out.
+`LimitsOfADimm.test_a_refused_one_keeps_no_quota` was the expected failure.
+
+## Cost
+
+None.

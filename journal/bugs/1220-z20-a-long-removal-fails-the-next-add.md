@@ -12,14 +12,18 @@ Found by an independent tester (a model), on real processes.
 
 ## Fix
 
-Open. The refusal now names the change that holds the turn, as in "removing VM large". No fix was built.
+A removal waits 2 s for its pages to be freed. It then records the removal, gives up the name and answers, and the rest are freed beside later changes. The VM is charged until then, and a change that fits only without it waits for that.
 
-Freeing more pages with each commit would hold up faults, and a larger VM would bring the bug back. What is left to try is to free the pages outside the turn, in both `HostControl` and `Admission`. Then:
-
-- several removals can be unfinished at a restart, and `finish_removal` must finish all;
-- a change of the same name, or one that fits only once the pages are free, must still wait;
-- a drain, which waits for the change under way, must not take a removal's end for that.
+Several removals can now be unfinished at a restart. A start finishes all, and a checkpoint names them even after 64 later ones.
 
 ## Test
 
-`long_removal_test.LongRemoval` is expected to fail. On processes it failed in each of three runs, and passed with quick syncs.
+`long_removal_test.LongRemoval` and `IndexTest.AnUnfinishedRemovalOutlastsAnyNumberOfLaterOnes` fail without the fix. `SlowRemoval` has a namesake that needs the room, a power loss and a lost disk. The tester's script now passes.
+
+## Cost
+
+After `vm rm` of a large VM, its pool space and reservation return to other hosts a little later. A change that has to wait for the room still holds up those behind it.
+
+## What failed
+
+On paper: freeing more pages with each commit would hold up faults, and a larger VM would bring the bug back.

@@ -10,10 +10,14 @@ With etcd down, a domain that named a minimum of 48 MiB, a maximum of 56 and a w
 
 They are set after the attach, by a `vm set`. That always writes to etcd, although etcd keeps none of them.
 
-## Open
+## Fix
 
-The fix left to try: give the record's limits to the endpoint, so that the guest attaches with them.
+The guest attaches with its limits, as for [Z21](1221-z21-minimum-that-does-not-fit-is-dropped.md). Its swap rate [needs no etcd either](1956-n1956-a-late-rate-undoes-a-change.md).
 
 ## Test
 
-`LimitsAtAStart.test_they_hold_without_etcd` in `tests/hypervisors/domain_limits_test.py` is expected to fail. It passes with its trigger left out.
+`LimitsAtAStart.test_they_hold_without_etcd` was the expected failure.
+
+## Cost
+
+None.

@@ -10,10 +10,14 @@ A QEMU with `-incoming` on a new VM got a removed namesake's swap rate, maximum 
 
 Guests' records are kept by name, and `GuestSettings::recall` takes two empty UUIDs for one guest.
 
-## Open
+## Fix
 
-The fix left to try: record the VM's id, and require it where there is no UUID.
+A record has its VM's id. A guest without a UUID gets it only on that very VM, and a `vm set` changes only the record of its own VM.
 
 ## Test
 
-`LimitsAtAStart.test_a_removed_vm_leaves_none_to_its_namesake` in `tests/hypervisors/domain_limits_test.py` is expected to fail. It passes with its trigger left out.
+`LimitsAtAStart.test_a_removed_vm_leaves_none_to_its_namesake` was the expected failure.
+
+## Cost
+
+A guest on a transient VM needs a UUID to keep its limits. libvirt always gives one.

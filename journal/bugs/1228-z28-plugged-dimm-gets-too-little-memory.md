@@ -10,10 +10,14 @@ Under `tierswap run`, 64 MiB of RAM in a VM of 256 MiB were entitled to 40. A DI
 
 `run` sends no size, so the daemon records the VM's size as the guest's RAM, and scales by that.
 
-## Open
+## Fix
 
-The fix left to try: scale by the attached guest's pages.
+The host scales by the size at which it admitted the guest.
 
 ## Test
 
-`LimitsOfADimm.test_they_are_in_proportion_to_the_ram_and_not_the_vm` in `tests/hypervisors/domain_limits_test.py` is expected to fail. It passes with its trigger left out.
+`LimitsOfADimm.test_they_are_in_proportion_to_the_ram_and_not_the_vm` was the expected failure.
+
+## Cost
+
+None.

@@ -10,10 +10,18 @@ With the pool down, `vm unpage` rightly failed. The pool came back and the daemo
 
 The order overwrites the limits in the guest's notes, and is itself only in the daemon's memory. The command does not call it off when it gives up.
 
-## Open
+## Fix
 
-The fix left to try: keep the order as a flag in the notes, beside the real limits, so that a restart resumes it and a failure can clear it.
+The order is a byte in the VM's lock file, and the guest's notes keep its own limits. A new daemon resumes the order. `"unpage": false` calls it off, and the command sends that when it gives up. If that fails too, the command says that the order stands.
 
 ## Test
 
-`UnpageOutcome.test_a_failure_leaves_the_limits_as_they_were` in `tests/hypervisors/unpage_outcome_test.py` is expected to fail. It passes with its trigger left out.
+`UnpageOutcome.test_a_failure_leaves_the_limits_as_they_were` was the expected failure. `unpaged_domain_test.UnfinishedOrder` shows the same through the API, and fails on 0.2.0.
+
+## Cost
+
+None.
+
+## A lead that is no bug
+
+A tester also saw two guests of 128 MiB both unpaged under a cap of 150. The cap covers paged guests, and the manual says that an unpaged one no longer counts in its host's memory. A second opinion (a model) agreed that no promise is broken.

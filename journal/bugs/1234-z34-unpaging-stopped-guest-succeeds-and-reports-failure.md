@@ -10,10 +10,14 @@ For a guest that was stopped with SIGSTOP, `vm unpage` said that "it is still pa
 
 The guest keeps its lock until it has read that it is released, and the command knows only whether the VM is in use.
 
-## Open
+## Fix
 
-The fix left to try: report the release in the VM's status, and let a repeated order succeed.
+The VM's status says that its guest is released, and the command then succeeds, as does a repeated order. Such a guest no longer counts as cut off, nor in the host's memory.
 
 ## Test
 
-`UnpageOutcome.test_the_verdict_on_a_stopped_guest_is_true` in `tests/hypervisors/unpage_outcome_test.py` is expected to fail. It passes with its trigger left out.
+`UnpageOutcome.test_the_verdict_on_a_stopped_guest_is_true` was the expected failure.
+
+## Cost
+
+None. The VM is still in use until the guest runs again.

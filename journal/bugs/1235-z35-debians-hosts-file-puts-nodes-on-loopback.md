@@ -10,10 +10,18 @@ Found by an independent tester (a model).
 
 Hosts, pool nodes and their metrics ports bind what the name resolves to.
 
-## Open
+## Fix
 
-The fix left to try: for a name, let `place_on_machine` write a wildcard into `listen` and `metrics`, and the name into `advertise`.
+A name that leads to loopback now stands for every address, unless it is `localhost` or its like (`src/io/linux/listen_address.cc`). etcd's members had that rule already. A name that leads elsewhere is bound as before. [N2282](2282-n2282-two-loopback-names-collide.md) narrows this to the addresses that installers write.
 
 ## Test
 
-`ReachablePorts.test_a_name_that_is_loopback_on_its_own_machine` in `tests/daemons/reachable_ports_test.py` is expected to fail. It passes with its trigger left out.
+`ReachablePorts.test_a_name_that_is_loopback_on_its_own_machine` fails without the fix.
+
+## Cost
+
+A `metrics` port that was kept private by such a name is now open. It needs a loopback address or `localhost`.
+
+## What failed
+
+On paper, having `init` write wildcards for every name. That mends no existing config, and opens the ports on all of a machine's networks even where the name is right.

@@ -12,17 +12,19 @@ That call pins the pages first, and copies later. Write protection stops only ne
 
 ## Fix
 
-Linux shows no pins, but it will not move a page that has an extra reference. `mbind` with `MPOL_MF_MOVE_ALL` moves each page that is on none of the nodes that it is given (`do_mbind` in `mm/mempolicy.c` inverts the mask). Given none, it moves every page, even on a machine with one node.
+The daemon now [reads each page's count of references](1595-n1595-a-real-time-thread-stalls-every-eviction.md), with `CAP_BPF` and `CAP_PERFMON`. This page describes the first fix, which remains for kernels that do not allow that.
+
+No system call shows pins, but Linux will not move a page that has an extra reference. `mbind` with `MPOL_MF_MOVE_ALL` moves each page that is on none of the nodes that it is given (`do_mbind` in `mm/mempolicy.c` inverts the mask). Given none, it moves every page, even on a machine with one node.
 
 So the pager protects a batch of victims, maps them, and has them moved (`host/pager/pin_finder.h`). A page whose frame has changed had no pin, and it can get no new one for writing without a fault. Only then is it read. Any other victim stays resident, and is tried again later. The streamer does the same before it drops a page of zeros that had been writable.
 
 This closes the race, and does not narrow it: a pin may last for any time. It needs nothing of the guest, so it covers guests that earlier releases started.
 
-The daemon needs `CAP_SYS_NICE` for the move, `CAP_SYS_ADMIN` to see frames' numbers, and a kernel with NUMA. The packaged unit has both capabilities. A daemon without them refuses to start a QEMU with paged RAM, or to page a DIMM, and says what it lacks. Its swap disks work.
+The daemon needs `CAP_SYS_NICE` for the move, `CAP_SYS_ADMIN` to see frames' numbers, and a kernel with NUMA. The packaged unit has both capabilities. A daemon that can neither count nor move refuses to start a QEMU with paged RAM, or to page a DIMM, and says what it lacks. Its swap disks work.
 
 ## What is open
 
-**Such a daemon still has the bug** for a QEMU that was running already, and for a program that speaks the memory socket itself, as the guests of `bench` do. It logs so for each. To refuse the first would freeze guests at an upgrade, and to refuse the second would end `make demo` for all but root.
+**Such a daemon still has the bug** for a QEMU that was running already, and for a program that speaks the memory socket itself, as the guests of `bench` do. It logs so for each. To refuse the first would freeze guests at an upgrade, and to refuse the second would end `make demo` for all but root. No way without rights was found: see the tables here and in N1595.
 
 ## Test
 
@@ -33,7 +35,7 @@ The daemon needs `CAP_SYS_NICE` for the move, `CAP_SYS_ADMIN` to see frames' num
 
 `PinFinderTest` holds a pin on a streamed page, which fails with the check off. It also shows that evicted pages stay bound to their NUMA node.
 
-The two tests named `test_a_pin_is_found_without_the_right_to_...` in `pinned_store_test` show what remains, and are expected to fail.
+`test_a_pin_is_found_without_any_right` in `pinned_store_test` shows what remains, and is expected to fail.
 
 ## Cost
 
@@ -50,7 +52,7 @@ Each victim is copied once more, and each batch makes the kernel drain every cor
 
 The kernel makes those drains one at a time, and [a storm pays much more](../1700-what-the-fixes-after-0-2-0-cost.md). A busy real-time thread holds them up: see [N1595](1595-n1595-a-real-time-thread-stalls-every-eviction.md).
 
-Pinned pages keep their frames. `process_vm_writev` and `process_vm_readv` pin up to 4 MiB at once, so such a call waits for as long as the guest's whole limit is below what it has to pin.
+Pinned pages keep their frames, which hung tiny guests: see [N2085](2085-n2085-a-large-outside-read-hangs-a-tiny-guest.md).
 
 ## What failed
 

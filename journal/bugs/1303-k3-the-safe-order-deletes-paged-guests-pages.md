@@ -28,4 +28,8 @@ Such a recovery reads the summaries of its segments, as any other does, and may 
 
 ## Why the rest cannot be fixed
 
-The two histories above leave the same bytes on every surviving machine, and Spin finds the stale page if the order is taken out (`ORDER_AFTER_A_RESTORE`). So the host waits, and deletes nothing by itself. Telling the pool of each overwrite before its commit would narrow the doubt to the pages in flight. It would add a round trip to every overwrite of a pool page, and a restore could still have taken a VM's only record, so the order would stay.
+The two histories above leave the same bytes on every surviving machine, and Spin finds the stale page if the order is taken out (`ORDER_AFTER_A_RESTORE`). So the host waits, and deletes nothing by itself. Telling the pool of each overwrite before its commit would narrow the doubt to the pages in flight. It could not end it: a host that has told the pool and lost the answer refuses the write, while one that got the answer and then lost the pool saves it, and the pool holds the same in both cases. Only leaving that write unanswered for as long as the pool is away gives a proof, and the third promise says that it falls back or is refused. Telling first would also add a round trip to every overwrite of a pool page, and a restore could still have taken a VM's only record, so the order would stay.
+
+## Left to try
+
+Nothing that keeps the third promise. What remains is a wait, during which every copy is kept. A page is deleted or stale only after `discard-pages` or `trust-catalog`. Each states that risk, and no surviving machine has the answer, so that is the fourth exception of [the fault model](../../docs/promises.md#the-fault-model).

@@ -14,15 +14,17 @@ Its evidence is that of one machine which has rebooted onto an old copy of its d
 
 A start in another boot whose disk is behind first writes its boot id into the root, without an epoch, and waits 5 s. A running daemon puts its own root back within a second, as it always has, and notes the caller's boot as the former one. The existing rule for a former boot then refuses the start, which needs `--take-over`. No format changes.
 
-This is a fix in part. If the successor's daemon is down or cannot reach etcd in those 5 s, the clone still takes over.
+That left the clone to take over while its successor was down or cut off. So heads and the root now also name the *hardware*: the board's UUID and the network cards' permanent addresses, hashed, which no image carries. A start on other hardware needs `--take-over` unless its disk is current. The machine id stays as it was, so an upgrade needs no order, and nor does a new board or card beside a current disk.
+
+This is a fix in part. Clones that share their hardware ids too, or show none, have only the first rule.
 
 ## Test
 
-`ReplacedClone` in `lab/sim/run/live_rival_test.cc`. Two cases fail without the fix, and `IsRefusedWhileItsSuccessorIsDown` is expected to fail.
+`ReplacedClone` in `lab/sim/run/live_rival_test.cc`. Two cases fail without the first rule, and `IsRefusedWhileItsSuccessorIsDown` without the second. `IsRefusedThoughNotEvenItsHardwareDiffers` is expected to fail. `Hardware` has what goes into the id, and `clone_test` plays the case on real processes.
 
 ## Cost
 
-A host that reboots onto an old or empty disk serves 5 s later. A plain reboot does not.
+A host that reboots onto an old or empty disk serves 5 s later. A plain reboot does not. One that loses its drive and gets another board or network card in the same reboot needs `--take-over`. The head and the root have a new field, which release 0.2.0 passes over.
 
 ## What failed
 
@@ -32,4 +34,8 @@ On paper: an order whenever the ledger has a later incarnation than the disk. Ev
 
 Take one machine that runs for a while, and then reboots onto a copy of its disk, or onto a new drive. Take two clones, of which the second has made the same runs and is now silent. The disk, the root and the witnesses are the same in both, apart from random ids. So a rule that refuses the clone makes a lost drive need an order, although that is a single fault, and the fault model allows orders only for rare combinations.
 
-Only an id that the clones do not share would tell them apart. Left to try: record the board's DMI id beside the machine id, where there is one. It would not help clones that share that too.
+Only an id that the clones do not share would tell them apart. With the same hardware ids, none is left.
+
+## Left to try
+
+Nothing, short of an order for every new drive. An id that the daemon makes itself does not help: one that lies beside the disk is lost with the drive, and one that lies elsewhere is copied with the image. None of the fault model's exceptions covers this, since the silent successor has the evidence. Giving each clone a host name or machine id of its own rules it out.

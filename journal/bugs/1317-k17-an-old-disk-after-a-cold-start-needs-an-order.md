@@ -20,7 +20,7 @@ The order stays if one of them has rebooted, joined or left since that start, as
 
 ## Test
 
-`LedgerLimits.AHostRecoversAfterAColdStartIfThreeWitnessesOfFourVouch` was the expected failure. `ButNotIfTheFifthNodeHasRebootedToo` keeps the wait. Spin checks the rule with an old etcd and up to three old pool disks.
+`LedgerLimits.AHostRecoversAfterAColdStartIfThreeWitnessesOfFourVouch` was the expected failure. `ButNotIfTheFifthNodeHasRebootedToo` keeps the wait, which guards against a stale page, and `ThatRebootCostsNoOrder` shows it as an expected failure. Spin checks the rule with an old etcd and up to three old pool disks.
 
 ## Cost
 

@@ -17,3 +17,7 @@ Open. Both witnesses may already hold a catalog without the page's old copy. If 
 ## Test
 
 `LedgerLimits.AnOverwriteThatIsInFlightWhenEtcdFailsIsAnswered` is expected to fail. In the simulator it failed with all of 12 seeds, and passed with etcd up.
+
+## Left to try
+
+Nothing. The fault model lets a swap disk wait while too few can vouch for its write, and both ways to answer sooner give a stale page.

@@ -8,12 +8,14 @@ Mixed seed 331671 at 4c12ab35 still replays on that commit. A node was replaced 
 
 ## Cause
 
-Not found. The overbooking host held only 1.2 MB of the pool's 7.0 MB, so padding and garbage in these tiny tiers may matter as much as it does.
+In that seed the host was away while one node drained, one joined and one lost its disk. Its quotas needed 6.1 MB of the pool's 7.0 MB, and the overbooking host held 1.2 MB.
+
+A reservation is a share on each node, and only its host spreads it anew. From reading: a new node copies one peer's share, so whatever else was on the nodes that left is free for a host that overbooks, which does not give it back. The seed's own grants were not traced.
 
 ## Fix
 
-Open. None was tried. Trace the grants of that seed.
+Open. None was tried. Left to try: let the nodes that stay raise an absent host's share when another leaves.
 
 ## Test
 
-None. A script with the same sizes and faults refused nothing with 24 seeds on today's build, once the host had been given the order that it asks for. That does not show that the bug is gone.
+`PartlyOverbooked.NorIsThatRoomTakenIfTwoNodesAreReplacedByOne` is expected to fail. It needs no restore of etcd, and passes if the overbooking host writes nothing. A script with the seed's own sizes and faults refused nothing with 24 seeds.

@@ -25,3 +25,9 @@ This is a fix in part. A name can still be given twice if its VM was added while
 ## Cost
 
 One more read of etcd for each admission. After a restore, and until every host has been heard or retired, each also lists the disks and asks each pool node. Meanwhile a silent host holds up every named VM if two pool nodes are silent too, or of release 0.2.0.
+
+## Left to try
+
+Nothing that closes it. Take a host that was added after the backup, and that has no pool or has never reached it. After the restore, every machine in reach holds the same bytes whether or not that host exists. So only refusing every new name until an operator's order would be safe, after each restore. Waiting for the hosts that etcd still lists would narrow it, and failed as above.
+
+None of the fault model's exceptions covers this, since the silent host has the evidence. No page is lost or wrong: the two VMs have different ids, keys and sockets.

@@ -8,12 +8,16 @@ A host with a swap disk has reached neither etcd nor the pool for a minute. Its 
 
 ## Cause
 
-`Shard::status` asks whether the lease is awaited, and not whether it is held.
+`Shard::status` asked whether the lease is awaited, and not whether it is held.
 
 ## Fix
 
-Open. None was tried. Report a lease that is not held, on a host that has swap disks.
+A host with swap disks also reports a lease that it does not hold, once it has asked etcd in vain. So a plain restart shows nothing. `trust-disk` applies whenever it is offered.
 
 ## Test
 
-`FalseReport.AHostWithoutALeaseSaysSoThoughNoClientWaits` is expected to fail. It failed with all of 30 seeds. `lease_test` has the case in which a client waits.
+`FalseReport.AHostWithoutALeaseSaysSoThoughNoClientWaits` fails without the fix. `lease_test` has the case in which a client waits.
+
+## Cost
+
+None.

@@ -16,7 +16,7 @@ In disk format 8, each sector of the ring ends in a checksum of its bytes and it
 
 ## Test
 
-`LoggedRecord.IsMissedAfterOneRebootIfItReadsAsZerosEveryTime` and `IsMissedAfterARebootIfItIsLongAndALaterSectorIsDamaged`. The tester's script passes with each of its options.
+`LoggedRecord.IsMissedAfterOneRebootIfItReadsAsZerosEveryTime` and `IsMissedAfterARebootIfItIsLongAndALaterSectorIsDamaged`. The tester's script passes with each of its options. `UnsealedLog.test_damage_to_that_record_is_noticed` runs a witness of release 0.2.0, and is expected to fail. With the block intact, no page was stale in seven runs.
 
 ## Cost
 
@@ -27,3 +27,7 @@ A ring that 0.2.0 wrote has no such checksums. If a reboot and the upgrade coinc
 ## What failed
 
 On paper: an end mark in the block after each batch. A power cut can keep the batch and drop its mark, and that looks like a misread again.
+
+## Left to try
+
+Counting every ring of 0.2.0 as lost after a reboot would close the rest. It was not done: a cluster that is upgraded by installing the package and rebooting together would then need an order for each host. In such a ring a block of zeros cannot be told from one that was never written. So if the block is really destroyed, that is the second exception of the fault model. If it is only misread twice, none covers it.

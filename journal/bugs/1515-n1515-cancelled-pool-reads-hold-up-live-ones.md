@@ -15,10 +15,15 @@ From reading the code: a swap disk cancels a read after 2 s and admits the next.
 A connection's thread gives the device 16 reads at a time, and queues the rest. One that no host has asked for in the last 7 s is answered with `unreachable` when its turn comes, so it counts as no damage. A host that still wants it asks again after 5 s, and keeps its place.
 The reads of the node's own loop, which include the scrub's and repair's, are never dropped.
 
+That was not enough: a second tester (a model) saw the first script fail as before, since the drive still served only cancelled reads. So a swap disk now cancels no read while the pages of other slow ones keep arriving. Meanwhile it parks new reads of pool pages without beginning them, so that writes and local reads still pass.
+
 ## Test
 
-`CancelledPoolReads.DoNotHoldUpALaterOne` failed without the fix.
+`CancelledPoolReads.DoNotHoldUpALaterOne` failed without the fix, and `NbdExportTest.NorIsOneThatQueuesForASlowDevice` without its second part.
+
+The tester's script sends all 3,000 requests before it takes any reply, and now times out while it sends. With a second thread to take the replies, 1,719 were answered in 60 s, and at least 12 in every 5 s. Release 0.2.0 answered 226 and then none for 20 s.
 
 ## Cost
 
 A later read can still wait for up to 7 s and 16 cancelled reads. A device with a long latency and a deep queue gets at most 16 short reads from each thread.
+Slow reads keep their buffers, so a client that takes no replies is held up sooner. Pool drives that need over 2 s for each read still get reads that are cancelled.

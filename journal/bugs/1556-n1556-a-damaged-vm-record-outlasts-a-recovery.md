@@ -8,12 +8,22 @@ One bit of a record's owner was changed, and the host lost its disk. The VM came
 
 ## Cause
 
-A host never overwrites a record that names another owner, since that is how VMs' names stay unique. The cause for a damaged name was not traced.
+A host never overwrites a record that names another owner, since that is how VMs' names stay unique.
+A record with a damaged name was not the host's own in the eyes of etcd's proxy, which refused each attempt to mend it.
 
 ## Fix
 
-Open. None was tried. A host could replace a record that has the id of its own VM, if etcd's proxy can allow that safely.
+The proxy lets a host replace any record that names it as the owner.
+A host that finds its own VM's id under another owner reports that key as damaged. `status` shows NOT_UNDERSTOOD, whose remedy deletes the key, and the host writes it anew.
 
 ## Test
 
-`DamagedVmRecord.WithAWrongOwnerCanBeRemoved` is expected to fail. It first runs the same steps without the damage.
+`Rights.AHostMayMendTheNameInItsOwnVmsRecord` and `DamagedVmRecord.WithAWrongOwnerIsReportedAndTheRunbookClearsIt` fail without the fix.
+
+## Cost
+
+A damaged owner needs the operator's `etcdctl del`.
+
+## What failed
+
+On paper, letting a host take a record that has its own VM's id. Every key can read the ids, and a host writes its own index, so a thief could take any VM's name.

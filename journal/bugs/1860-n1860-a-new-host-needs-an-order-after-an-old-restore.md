@@ -8,12 +8,16 @@ etcd was restored, and the cluster healed. Over a minute later a new host joined
 
 ## Cause
 
-A new host notes a roll call with its first epoch only in a cluster that was never restored. Otherwise it does so once it serves. A blank disk needs no order meanwhile, but the first commit ends that exemption.
+A new host noted a roll call with its first epoch only in a cluster that was never restored. Otherwise it did so once it served. A blank disk needs no order meanwhile, but the first commit ends that exemption.
 
 ## Fix
 
-Open. Left to try: a disk without VMs or changes, which was first used after the restore, needs an order no more than a blank one does.
+A new host always notes it with its first epoch. After a restore it takes that epoch only once every pool node has said that it knows nothing of the host, and it has no VMs to record again.
 
 ## Test
 
-`NewHostAfterARestore.NeedsNoOrderIfItsFirstStartIsCutShort`, which is expected to fail. The simulated operator gives that order to a host that has joined since the set-up.
+`NewHostAfterARestore.NeedsNoOrderIfItsFirstStartIsCutShort` fails without the fix. The simulated operator no longer gives that order.
+
+## Cost
+
+None.

@@ -12,14 +12,18 @@ A partner does not compare the sender's incarnation with the latest that it has 
 
 ## Fix
 
-A put or refill names its sender's run. If that is not the run which the partner knows, the partner greets the member at its registered address, and takes the put only if that very run answers. So no incarnations are compared, which a restore of etcd can issue twice.
+A put or refill names its sender's run. If that is not the run which the partner knows, the partner greets the member at its registered address, and takes the put only if that very run answers.
 
-While the partner reaches no daemon at that address, it cannot tell the first daemon from a restarted one behind a cut link, and takes the put as before. Repair then makes the second copy within its usual time.
+That left a partner which reaches no daemon at that address, and a put that the host carries to both nodes. So a node's version now also has its incarnation and boot id, and each node compares those with the peer's record in etcd, which it reads every second anyway.
+A daemon that would halt if it saw that record counts as down, and no put rests on it. The last record counts, not the highest, so a restore of etcd shuts out no daemon for longer than it takes to write its record again.
+
+**What is left:** a partner that has reached neither etcd nor the successor since the replacement, and a replaced daemon of 0.2.0. Repair then makes the second copy within its usual time.
 
 ## Test
 
-`ReplacedPoolNode.APeerTakesNoSegmentFromItsFirstDaemon` failed without the fix. `RepairCountsNoCopyOfItsFirstDaemon` checks the repair. `NorWhileItIsCutFromTheSecond` shows what is left, as an expected failure.
+`ReplacedPoolNode.APeerTakesNoSegmentFromItsFirstDaemon` failed without the fix. `RepairCountsNoCopyOfItsFirstDaemon` checks the repair. `NorWhileItIsCutFromTheSecond` was the expected failure. `NorIfTheHostCarriesThePut` has the other way, and `IsNotConfusedWithOneThatRebootsBehindACutLink` the honest case.
+`NorWhileItIsCutFromEtcdToo` shows what is left, as an expected failure.
 
 ## Cost
 
-The first puts from a node that has just restarted may take one more round trip.
+The first puts from a node that has just restarted may take one more round trip. Protocol 7 has two more fields.

@@ -8,12 +8,18 @@ A host rebooted beside its damaged record in etcd. After the runbook's `etcdctl 
 
 ## Cause
 
-From reading: the deleted record held the host's last roll call, and a start takes a missing one for a restore.
+The deleted record held the host's last roll call, and a start took a missing one for a restore.
 
-## Open
+## Fix
 
-The wait may be right, but its reason and the runbook are not. Nothing was tried yet.
+The host now says that etcd has lost its record, and the runbook says that the order follows.
+
+The order itself stays. While the witnesses are out of reach, the root alone records a write, and it alone says who they are. So its loss hides as much as a restore does, for which Spin finds a stale page without `ORDER_AFTER_A_RESTORE`.
 
 ## Test
 
-None in the project yet.
+`DeletedRoot.IsNotCalledARestore` fails without the fix, and also follows the order, with the disk and without it.
+
+## Cost
+
+None. A host with an empty disk still speaks of a restore if its cluster has ever had one, since it cannot tell which came last.

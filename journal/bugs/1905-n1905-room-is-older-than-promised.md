@@ -10,10 +10,18 @@ With no fault, the API's figure was up to 11.6 s old (2 runs of 3, on a busy mac
 
 A host renews it after ten pauses of 0.5 to 1.5 s, so 10 s is the mean and not the bound.
 
-## Open
+## Fix
 
-Not tried yet: renew by the clock.
+It renews after six, which take at most 9 s.
 
 ## Test
 
-None in the project yet.
+`ReportedRoom.IsAtMostTenSecondsOld` fails without the fix.
+
+## Cost
+
+An idle host asks each pool node every 6 s instead of every 10: 67 small requests a second for a node with 400 hosts (on paper).
+
+## What failed
+
+Nothing.

@@ -10,10 +10,14 @@ A daemon that was not root had `CAP_SYS_ADMIN` and `CAP_SYS_NICE`. It refused ev
 
 From reading: the daemon forbids core dumps, which gives its own `pagemap` to root.
 
-## Open
+## Fix
 
-Not tried yet: open that file once, before core dumps are forbidden.
+[Counting references](1595-n1595-a-real-time-thread-stalls-every-eviction.md) needs no `pagemap`, and works with `CAP_SYS_ADMIN` alone, or with `CAP_BPF` and `CAP_PERFMON`. On a kernel without BTF the daemon must still be root, and the refusal now says so.
 
 ## Test
 
-`capable_daemon_test` is expected to fail.
+`capable_daemon_test` failed before the fix.
+
+## Cost
+
+None of its own.

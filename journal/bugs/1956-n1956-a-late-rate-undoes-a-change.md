@@ -10,10 +10,14 @@ A domain with `TIERSWAP_SWAP_RATE` started while etcd was paused. A scheduler's 
 
 The fix for Y9 sets the domain's rate once etcd is back, by a request that can queue behind the scheduler's.
 
-## Open
+## Fix
 
-Not tried yet: make that request only if the rate is still the one that the start found.
+A start commits the rate to the host's journal, and etcd gets it with the next copy of the list of VMs. So the rate holds from the guest's first instant, and nothing is left to set later.
 
 ## Test
 
-`pending_rate_test` is expected to fail. It is a race.
+`pending_rate_test` was the expected failure.
+
+## Cost
+
+If neither etcd nor the pool is in reach, and the disk is lost before one is, the VM gets its former rate back.

@@ -10,10 +10,14 @@ A guest was stopped, its daemon restarted, and the host's cap was lowered to wha
 
 `Reservation::check` admits whatever a guest has just had, without counting what absent guests withhold. This is what is left of Y7.
 
-## Open
+## Fix
 
-Not tried yet: refuse such a restart if absent guests hold all of the capacity.
+Once the stopped guests' limits are known, the others always get their minimums. The published budget rises first, if it must. To refuse the restart would have left a domain shut off.
 
 ## Test
 
-`ShrunkenGuest.test_a_guest_that_restarts_under_a_lower_cap_gets_memory_or_is_refused` is expected to fail.
+`ShrunkenGuest.test_a_guest_that_restarts_under_a_lower_cap_gets_memory_or_is_refused` was the expected failure.
+
+## Cost
+
+Such a host stays above its cap by those minimums until the stopped guest continues.

@@ -12,14 +12,31 @@ A copy in a segment that the disk did not know passed for the newer one.
 
 ## Fix
 
-Versions count up within a run. So a local page stays if its version closely follows the pool copy's.
+A local page stays if its version is later than the pool copy's. The first fix could tell that only within one run of the daemon, since each run counted from a random point.
 
-This is a fix in part, since versions of different runs have no order. Left to try: free a kept page as soon as its guest names another version, and demote none before that.
+That point now follows from a random seed of the run and the VM's id. The disk lists the seeds of its last 64 runs that changed anything, so it can order their versions. The pool's copy still wins if the disk does not know its run, as it must on a disk that is simply old.
+
+This is a fix in part. It leaves a stale copy which release 0.2.0 wrote, which is over 64 such runs old, or which only a third disk has had. A tester showed the first on real processes (3 runs of 3).
 
 ## Test
 
-`KeptPages.test_the_right_disk_keeps_its_pages_after_a_neighbour_wrote_on_the_old_one`. `test_also_if_another_run_of_the_daemon_has_saved_them` is expected to fail.
+`KeptPages.test_the_right_disk_keeps_its_pages_after_a_neighbour_wrote_on_the_old_one`, and `test_also_if_another_run_of_the_daemon_has_saved_them`, which fails with only the first fix. `VersionsOfRuns` has the order. `GuestOnAnOldDisk.KeepsItsPagesBesideStaleOnesOfARunThatItsDiskDoesNotList` is expected to fail.
 
 ## Cost
 
-None.
+A new field of disk format 8, of up to 512 bytes. Versions are as random as before.
+
+## What failed
+
+These were rejected on paper.
+
+- Demoting no kept page until its guest has confirmed it. A stopped guest would pin its share of local NVM.
+- Keeping both copies until the guest chooses. The index has room for a few such pages, not for millions.
+- Putting the run's number into the version. That takes bits from what keeps two copies of a disk from issuing one version twice.
+- Listing the seeds in the manifest, and letting the local page win against an unknown run. A run that was cut off from the pool would be missing there, so a disk that is simply old could lose current pool pages.
+
+One was built and withdrawn: once a guest attached to a recovered VM, its pager freed each stored copy whose version differed from the noted one. That passed in the simulator, unless the guest was stopped throughout. But in its only run on real processes, the first test above lost a page. The cause was not traced.
+
+## Left to try
+
+Tracing that failure, and noting at the upgrade in which ranges each VM's versions lie. Each would narrow the rest, and neither close it. None of the fault model's exceptions covers it.

@@ -10,10 +10,14 @@ On a node that repairs had filled, bad blocks of packed copies stayed bad beside
 
 Packing uses only variants that are on the disk, and those are admitted as repairs, which have no room.
 
-## Open
+## Fix
 
-Not tried yet: pack from the right bytes in memory. X17's fix stays, since without it such pages got no second copy at all.
+Packing takes the peers' versions of each hole from memory, from the very check that found the hole. So it needs no variant, only the room that any packing has.
 
 ## Test
 
-`PackedDamage.IsMendedOnANodeThatRepairsHaveFilled` is expected to fail.
+`PackedDamage.IsMendedOnANodeThatRepairsHaveFilled` was the expected failure. The tester's script now passes.
+
+## Cost
+
+None.

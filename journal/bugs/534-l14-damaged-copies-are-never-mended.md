@@ -32,11 +32,12 @@ Two copies count for each other if they lack the same records. So a lost record 
 
 If no other node takes it, a copy with holes replaces one that has missed a refill (`Scrub::complete_later_copy`). Its summary must be the signed one, which lists every live record. The outdated node first puts in each of those that only it has, also in its variants.
 A listed record that neither has may lie in one of its own holes, and yet read right. That very extent then becomes a variant of the new copy. If it has a part of the former summary, the node serves it under its former generation and signature, so a recovery treats it as it did the outdated copy.
+The variants that this block already had stay too, up to seven in all. Either copy may be packed, as long as the later one has its summary, and no block of a packed one has to stay.
 
 If the later copy's summary is damaged, nothing shows that the copy is real. The outdated node takes it all the same, but keeps each of its own blocks that differs as such a variant (`Scrub::keep_all_that_differs`). So a forgery costs no record and no slot.
 Those variants go only once the copy is whole and as its owner signed it. Where the later copy has a hole, both nodes keep the former records beside the present slots.
 
-**Open:** in a pool of two, the outdated node refuses that if it has variants already, or no room for those blocks, or if the summary would have over 512 combinations, which takes three holes in it. The refill's records then wait for their host.
+**Open:** in a pool of two, the outdated node refuses that if it has variants already, if either copy is packed, or no room for those blocks, or if the summary would have over 512 combinations, which takes three holes in it. The refill's records then wait for their host.
 A block still has at most seven variants. With a right summary it takes eight separate rounds of damage to fill them.
 
 A node that needs a variant, and has no room even in the repairs' half of the reserve, cannot be helped. The disk writes whole blocks, so to put the record in place would overwrite a neighbour that may yet read right. Like any second copy, it waits for room.
@@ -52,6 +53,8 @@ The seed no longer runs the same way, so `HalfRefilledCopy` scripts its case.
 `GoodRecords.GetTwoCopiesBesideAMissedRefillAndOneThatIsBadInBoth` failed until the extent was kept.
 `GoodRecords.OrBesideAMissedRefillAndABadSlot`, `.OrIfTheLaterCopyHasLostAllSlotsAndARecord`, `.OrIfBothHaveLostARecordBesideTheSummary` and `.TheFormerBlocksGoOnceTheSummaryReadsRight` fail without the variants of a former generation.
 `.AForgeryWithoutTheSummaryCostsNoRecordAndNoSlot` has the liar. `.OrIfEachHasOneThatTheOtherLacks` has a pool without room, and is expected to fail.
+`WaitingRepair.OfAnOutdatedCopyWithAVariantEndsWithoutAThirdNode` was an expected failure until those variants stayed. `PackedBesideAMissedRefill` has the packed copies.
+`WaitingRepair.BesideADamagedSummaryEndsWithoutAThirdNode` shows the open case, as an expected failure.
 A script with a real host and a half-refilled copy in a full pool was run with 25 seeds, and the new record outlasted the later copy's disk in 22. In two the outdated node had no room, and in one the script found no fitting segment. It is not kept, since it depends on its seed.
 
 ## Cost

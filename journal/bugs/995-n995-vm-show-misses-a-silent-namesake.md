@@ -9,24 +9,20 @@ The description is true of that VM. `vm rm` and `vm set` need etcd, and mean the
 
 ## Cause
 
-Only the silent host and etcd know of the newer VM. To the command, this looks like any outage of etcd and one host.
+Neither the silent host nor etcd could tell the command of the newer VM.
 
 ## Fix
 
-None was built. The command could only refuse whenever etcd and any other host are silent. It would then describe no VM in such an outage, nor print the options that attach one.
+While etcd is silent, `vm show` asks the pool which hosts' manifests have that name. If one of those hosts does not serve, it fails and names it.
 
 ## Test
 
-`forgotten_vm_test.SilentNamesake` is expected to fail.
+`forgotten_vm_test.SilentNamesake` fails without the fix.
 
 ## Cost
 
-None.
+One more call to each pool node, in such an outage only. A host's own key cannot ask, and shows only that host's VM. Without a pool, nothing that answers knows of the newer VM.
 
 ## What failed
 
-Nothing was tried.
-
-## Attack
-
-There is no fix to attack.
+On paper, refusing whenever etcd and any other host are silent. The command would then describe no VM in such an outage, nor print the options that attach one.

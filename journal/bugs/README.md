@@ -369,40 +369,40 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [Y30](1130-y30-a-member-with-closed-streams-announces-a-restore.md) | An etcd member that starts with its standard streams closed answers nobody, and then announces a restore | Fixed |
 | [Y31](1131-y31-the-api-answers-after-its-30-seconds.md) | A change that nobody can record gets no answer | Fixed |
 | [Z1](1201-z1-two-domains-cannot-restart-together-under-low-cap.md) | Two domains cannot restart together under a low cap | Fixed |
-| [Z2](1202-z2-a-domain-with-a-dimm-cannot-be-restored.md) | A domain with its own VM and a plugged DIMM cannot be restored | Open |
-| [Z3](1203-z3-revert-counts-plugged-dimm-twice.md) | A revert counts a plugged DIMM twice | Open |
+| [Z2](1202-z2-a-domain-with-a-dimm-cannot-be-restored.md) | A domain with its own VM and a plugged DIMM cannot be restored | Fixed |
+| [Z3](1203-z3-revert-counts-plugged-dimm-twice.md) | A revert counts a plugged DIMM twice | Fixed |
 | [Z4](1204-z4-shared-dimm-is-accepted.md) | A DIMM in a shared file is accepted, and bars a restore | Fixed |
-| [Z5](1205-z5-revert-ends-unpaged-domain-on-draining-host.md) | A revert ends an unpaged domain on a draining host | Open |
+| [Z5](1205-z5-revert-ends-unpaged-domain-on-draining-host.md) | A revert ends an unpaged domain on a draining host | Fixed |
 | [Z6](1206-z6-a-host-cut-from-one-node-is-refused.md) | A host that is cut from one pool node is refused for good | Fixed |
 | [Z7](1207-z7-one-slow-pool-disk-stalls-every-host.md) | One slow pool disk stalls every host | Fixed |
 | [Z8](1208-z8-a-dead-pool-node-refuses-overwrites.md) | Overwrites are refused beside room just after a pool node has died | Fixed |
 | [Z9](1209-z9-wrong-bytes-are-an-error-at-once.md) | A local page that is misread is an error at once | Fixed |
 | [Z10](1210-z10-a-misread-pool-page-is-an-error-at-once.md) | A pool page that is misread is an error at once | Fixed |
 | [Z11](1211-z11-local-pages-are-refused-without-the-pool.md) | Overwrites of local pages are refused after the pool died during a demotion | Open |
-| [Z12](1212-z12-a-stalled-drive-refuses-overwrites-of-pool-pages.md) | A stalled drive has overwrites of pool pages refused | Open |
-| [Z13](1213-z13-a-stalled-drive-refuses-writes-without-a-pool.md) | A stalled drive has writes refused on a host without its pool | Open |
-| [Z14](1214-z14-a-stalled-drive-refuses-writes-beside-a-trim.md) | A stalled drive has writes refused beside another VM's trim | Open |
+| [Z12](1212-z12-a-stalled-drive-refuses-overwrites-of-pool-pages.md) | A stalled drive has overwrites of pool pages refused | Fixed |
+| [Z13](1213-z13-a-stalled-drive-refuses-writes-without-a-pool.md) | A stalled drive has writes refused on a host without its pool | Fixed |
+| [Z14](1214-z14-a-stalled-drive-refuses-writes-beside-a-trim.md) | A stalled drive has writes refused beside another VM's trim | Fixed |
 | [Z15](1215-z15-a-reboot-of-etcd-and-a-witness-stops-writes.md) | A reboot of etcd and one witness stops writes while another is down | Open |
 | [Z16](1216-z16-lost-pool-pages-stay-charged.md) | Lost pool pages stay charged to their VM's quota | Open |
 | [Z17](1217-z17-a-rebooted-host-keeps-dead-segments.md) | A rebooted host keeps the pool space of its dead guests | Open |
 | [Z18](1218-z18-third-copies-stay-beside-a-slow-disk.md) | Third copies stay beside a slow disk | Fixed |
-| [Z19](1219-z19-refused-dimm-keeps-its-quota-for-minute.md) | A refused DIMM keeps its quota for a minute | Open |
-| [Z20](1220-z20-a-long-removal-fails-the-next-add.md) | Removing a large VM makes the next `vm add` fail | Open |
-| [Z21](1221-z21-minimum-that-does-not-fit-is-dropped.md) | A minimum that does not fit is dropped | Open |
-| [Z22](1222-z22-start-without-etcd-ignores-domains-limits.md) | A start without etcd ignores a domain's limits | Open |
-| [Z23](1223-z23-migration-under-new-name-drops-domains-limits.md) | A migration under a new name drops a domain's limits | Open |
-| [Z24](1224-z24-later-vm-gets-removed-namesakes-limits.md) | A later VM gets a removed namesake's limits | Open |
+| [Z19](1219-z19-refused-dimm-keeps-its-quota-for-minute.md) | A refused DIMM keeps its quota for a minute | Fixed |
+| [Z20](1220-z20-a-long-removal-fails-the-next-add.md) | Removing a large VM makes the next `vm add` fail | Fixed |
+| [Z21](1221-z21-minimum-that-does-not-fit-is-dropped.md) | A minimum that does not fit is dropped | Fixed |
+| [Z22](1222-z22-start-without-etcd-ignores-domains-limits.md) | A start without etcd ignores a domain's limits | Fixed |
+| [Z23](1223-z23-migration-under-new-name-drops-domains-limits.md) | A migration under a new name drops a domain's limits | Fixed |
+| [Z24](1224-z24-later-vm-gets-removed-namesakes-limits.md) | A later VM gets a removed namesake's limits | Fixed |
 | [Z25](1225-z25-domain-cannot-lift-its-swap-rate.md) | A domain cannot lift its swap rate | Fixed |
-| [Z26](1226-z26-vm-that-only-reads-spends-its-neighbours-write-budget.md) | A VM that only reads spends its neighbours' write budget | Open |
+| [Z26](1226-z26-vm-that-only-reads-spends-its-neighbours-write-budget.md) | A VM that only reads spends its neighbours' write budget | Fixed |
 | [Z27](1227-z27-dimm-with-an-early-back-end.md) | A DIMM whose back end was made early is not paged | Fixed |
-| [Z28](1228-z28-plugged-dimm-gets-too-little-memory.md) | A plugged DIMM gets too little memory | Open |
-| [Z29](1229-z29-dimms-limits-are-lost-at-restore.md) | A DIMM's limits are lost at a restore | Open |
+| [Z28](1228-z28-plugged-dimm-gets-too-little-memory.md) | A plugged DIMM gets too little memory | Fixed |
+| [Z29](1229-z29-dimms-limits-are-lost-at-restore.md) | A DIMM's limits are lost at a restore | Fixed |
 | [Z30](1230-z30-unpaging-never-brings-back-last-pool-page.md) | Unpaging never brings back the last pool page | Fixed |
 | [Z31](1231-z31-unpaging-fails-beside-full-nvm.md) | Unpaging fails beside a full NVM | Fixed |
-| [Z32](1232-z32-failed-unpaging-keeps-whole-ram-reserved.md) | A failed unpaging keeps the whole RAM reserved | Open |
+| [Z32](1232-z32-failed-unpaging-keeps-whole-ram-reserved.md) | A failed unpaging keeps the whole RAM reserved | Fixed |
 | [Z33](1233-z33-an-unpaged-domain-keeps-its-whole-ram.md) | A domain that was unpaged is restored with its whole RAM reserved | Fixed |
-| [Z34](1234-z34-unpaging-stopped-guest-succeeds-and-reports-failure.md) | Unpaging a stopped guest succeeds, and reports a failure | Open |
-| [Z35](1235-z35-debians-hosts-file-puts-nodes-on-loopback.md) | Debian's hosts file puts nodes on loopback | Open |
+| [Z34](1234-z34-unpaging-stopped-guest-succeeds-and-reports-failure.md) | Unpaging a stopped guest succeeds, and reports a failure | Fixed |
+| [Z35](1235-z35-debians-hosts-file-puts-nodes-on-loopback.md) | Debian's hosts file puts nodes on loopback | Fixed |
 | [Z36](1236-z36-members-with-ipv6-names-listen-on-ipv4.md) | Members whose names have only IPv6 addresses listen on IPv4 | Fixed |
 | [Z37](1237-z37-status-gives-a-host-anothers-order.md) | `status` lists a host under another host's order | Fixed |
 | [Z38](1238-z38-a-backup-is-renewed-in-its-place.md) | A copy of a certificate is renewed or replaced in its place | Fixed |
@@ -423,7 +423,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [K10](1310-k10-migration-succeeds-although-its-target-has-lost-pages.md) | A migration succeeds although its target has lost pages | Fixed |
 | [K11](1311-k11-an-old-disk-gives-up-current-pages.md) | A host on an old disk gives up local pages that are still current | Fixed |
 | [K12](1312-k12-a-power-loss-and-a-bad-sector-undo-a-swap-out.md) | A power loss and a bad sector undo an acknowledged swap-out | Fixed |
-| [K13](1313-k13-pool-rm-counts-outdated-copies.md) | `pool rm` counts copies that have missed a refill | Open |
+| [K13](1313-k13-pool-rm-counts-outdated-copies.md) | `pool rm` counts copies that have missed a refill | Fixed |
 | [K14](1314-k14-guests-of-the-first-release.md) | A guest that 0.1.0 started lacks two later safeguards | Fixed |
 | [K15](1315-k15-a-marker-of-the-first-release-confirms-an-old-disk.md) | A marker of 0.1.0 confirms an old disk of the same length | Fixed |
 | [K16](1316-k16-one-dead-node-after-a-power-cut.md) | After a general power cut, one dead pool node keeps every host from serving | Open |
@@ -447,14 +447,24 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [K43](1343-k43-a-recovered-host-forgets-its-dead-segments.md) | A recovered host forgets which segments were dead | Fixed |
 | [K45](1345-k45-a-majority-of-the-pool-is-not-enough.md) | Writes are refused without etcd, although three pool nodes of five are up | Open |
 | [K50](1350-k50-a-forgotten-name-is-given-out-again.md) | After a restore of etcd, another host can take a living VM's name | Open |
-| [K52](1352-k52-no-lease-shows-only-while-a-client-waits.md) | `status` shows a missing lease only while a client waits | Open |
+| [K52](1352-k52-no-lease-shows-only-while-a-client-waits.md) | `status` shows a missing lease only while a client waits | Fixed |
+| [K54](1354-k54-the-ports-of-added-nodes.md) | The ports of a node that is added to `up` are not reserved | Fixed |
 | [K80](1380-k80-two-failures-that-did-not-repeat.md) | A migration test failed once, and one count of lost pages was one too high | Fixed |
 | [K81](1381-k81-the-audit-starves-on-busy-cores.md) | The audit's scenarios time out on busy cores | Fixed |
 | [K83](1383-k83-two-checks-of-the-campaign-fail-now-and-then.md) | Two checks of the campaign fail now and then | Fixed |
-| [K86](1386-k86-a-median-of-too-few-writes.md) | A quiet VM's swap-outs seem to exceed their bound on single seeds | Fixed |
+| [K86](1386-k86-a-median-of-too-few-writes.md) | A deep flood doubles a quiet VM's swap-outs | Fixed |
+| [K87](1387-k87-simulated-checks-near-their-limits.md) | Copying a small guest evicts a third of its pages | Fixed |
 | [K90](1390-k90-a-half-removed-vm-keeps-dead-segments.md) | Dead segments stay after the last VM is removed | Fixed |
 | [K91](1391-k91-a-cluster-passes-for-healed-too-early.md) | A host waits for an order after disks were lost in turn | Fixed |
+| [K98](1398-k98-a-readable-first-block-brings-refusals.md) | A disk that reads only its first block has writes refused | Fixed |
+| [K99](1399-k99-writes-time-out-before-repair-begins.md) | Writes time out before repair has begun | Fixed |
+| [K100](1400-k100-a-slow-count-refuses-a-hosts-records.md) | A member that lists slowly refuses a host's new records | Fixed |
+| [K101](1401-k101-too-many-removals-make-a-recovery-wait.md) | A recovery waits after more removals than a host remembers | Fixed |
+| [K102](1402-k102-an-unsaved-copy-waits.md) | A migration waits for a target that cannot save its swap disk | Fixed |
+| [K103](1403-k103-a-pool-node-whose-revocation-etcd-forgot.md) | A pool node stops if etcd has forgotten that its former key was revoked | Fixed |
 | [K104](1404-k104-a-late-member-is-killed-at-its-first-log.md) | A late member that is killed as it makes its first log never starts | Fixed |
+| [K105](1405-k105-an-unread-log-holds-up-a-failure.md) | An unread log holds up a daemon that is failing | Fixed |
+| [K106](1406-k106-a-failed-run-ends-the-wrong-qemu.md) | A failed `tierswap run` ends another's QEMU, or not its own | Fixed |
 | [K108](1408-k108-a-suspended-node-trusts-an-old-answer.md) | A suspended pool node trusts an old answer | Fixed |
 | [N1501](1501-n1501-a-paused-draining-node-deletes-the-last-copy.md) | A paused, draining pool node deletes the last copy | Fixed |
 | [N1502](1502-n1502-late-replies-overflow-a-stack.md) | Late replies of a pool node overflow a host's stack | Fixed |
@@ -468,7 +478,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1512](1512-n1512-two-equal-misreads-hide-a-record.md) | A witness believes two equal misreads of its record log | Open |
 | [N1513](1513-n1513-bad-start-marks-stop-the-log-scrub.md) | Bad start marks switch the journal's scrub off | Fixed |
 | [N1514](1514-n1514-damaged-pages-fail-slowly.md) | Reads of damaged local pages take 20 s to fail | Fixed |
-| [N1515](1515-n1515-cancelled-pool-reads-hold-up-live-ones.md) | Cancelled reads of slow pool disks hold up the live ones | Fixed |
+| [N1515](1515-n1515-cancelled-pool-reads-hold-up-live-ones.md) | Cancelled reads of slow pool disks hold up the live ones | Open |
 | [N1530](1530-n1530-a-fenced-witness-acknowledges-old-heads.md) | A witness that has fenced an epoch still acknowledges its heads | Fixed |
 | [N1531](1531-n1531-a-strict-umask-closes-the-way-to-the-sockets.md) | A start by hand under umask 077 closes the way to the sockets | Fixed |
 | [N1532](1532-n1532-a-damaged-record-passes-for-a-torn-one.md) | After a reboot, a witness takes a damaged last record for a torn one | Fixed |
@@ -484,7 +494,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1553](1553-n1553-a-restart-charges-an-answered-trim-again.md) | A restart charges an answered trim again | Fixed |
 | [N1554](1554-n1554-trust-disk-skips-the-catch-up.md) | trust-disk skips the catch-up of a disk that is known to be behind | Fixed |
 | [N1555](1555-n1555-an-interrupted-recovery-forgets-a-fork.md) | An interrupted recovery forgets that its disk had forked | Fixed |
-| [N1556](1556-n1556-a-damaged-vm-record-outlasts-a-recovery.md) | A VM's damaged record in etcd outlasts the recovery that puts the VM right | Open |
+| [N1556](1556-n1556-a-damaged-vm-record-outlasts-a-recovery.md) | A VM's damaged record in etcd outlasts the recovery that puts the VM right | Fixed |
 | [N1557](1557-n1557-a-drained-nodes-root-is-not-heeded.md) | A recovery does not heed the root that a drained node has seen | Fixed |
 | [N1570](1570-n1570-a-former-disk-joins-a-new-history.md) | A confirmed disk of the former history joins a new one | Fixed |
 | [N1571](1571-n1571-trust-disk-passes-for-a-cold-start.md) | A member's `--trust-disk` passes for a cold start | Fixed |
@@ -512,7 +522,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1823](1823-n1823-an-overloaded-host-prefetches.md) | An overloaded host prefetches | Fixed |
 | [N1840](1840-n1840-a-slowly-failing-pool-page-gets-no-answer.md) | A pool page whose drives are slow to fail gets no answer | Open |
 | [N1841](1841-n1841-a-copy-lands-after-its-host-is-retired.md) | A copy lands after its host is retired | Fixed |
-| [N1860](1860-n1860-a-new-host-needs-an-order-after-an-old-restore.md) | A new host needs an order long after a restore | Open |
+| [N1860](1860-n1860-a-new-host-needs-an-order-after-an-old-restore.md) | A new host needs an order long after a restore | Fixed |
 | [N1861](1861-n1861-a-replaced-pool-daemon-takes-segments.md) | A replaced pool daemon's copy counts for a put | Open |
 | [N1880](1880-n1880-a-failed-attempt-begins-a-needless-era.md) | A failed attempt to catch up begins a needless era | Fixed |
 | [N1881](1881-n1881-misread-record-logs-need-an-order.md) | Passing damage to three record logs makes a host wait for an order | Open |
@@ -521,8 +531,8 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1901](1901-n1901-one-misread-cuts-etcds-log.md) | One misread cuts the end off etcd's log | Fixed |
 | [N1902](1902-n1902-etcds-check-never-reads-the-drive.md) | A member's periodic check never reads its drive | Fixed |
 | [N1903](1903-n1903-a-slow-check-keeps-a-member-out.md) | A slow check keeps a lagging member out for ever | Fixed |
-| [N1904](1904-n1904-a-deleted-root-passes-for-a-restore.md) | Deleting a damaged root passes for a restore | Open |
-| [N1905](1905-n1905-room-is-older-than-promised.md) | `room_bytes` is older than ten seconds | Open |
+| [N1904](1904-n1904-a-deleted-root-passes-for-a-restore.md) | Deleting a damaged root passes for a restore | Fixed |
+| [N1905](1905-n1905-room-is-older-than-promised.md) | `room_bytes` is older than ten seconds | Fixed |
 | [N1906](1906-n1906-a-test-kills-a-host-before-it-sees-a-hang-up.md) | A test kills a host before that has seen its client leave | Fixed |
 | [N1910](1910-n1910-an-interrupted-growth-gets-a-disk-refused.md) | An interrupted growth gets an intact disk refused | Fixed |
 | [N1911](1911-n1911-a-torn-write-keeps-etcd-down.md) | A power cut that tears etcd's last write keeps it down | Fixed |
@@ -540,16 +550,80 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1951](1951-n1951-a-restart-hides-a-targets-loss.md) | A restart hides that a migration's target has lost pages | Fixed |
 | [N1952](1952-n1952-a-target-on-a-hung-drive-blocks-starts.md) | A target on a hung drive blocks every start | Fixed |
 | [N1953](1953-n1953-a-shrunken-guest-counts-as-large.md) | A stopped guest counts with memory that it has given up | Fixed |
-| [N1954](1954-n1954-a-bad-start-mark-fails-migrations.md) | One bad byte in a start mark fails migrations | Open |
-| [N1955](1955-n1955-capabilities-are-not-enough.md) | A daemon with the capabilities is told to get them | Open |
-| [N1956](1956-n1956-a-late-rate-undoes-a-change.md) | A domain's late swap rate undoes a later change | Open |
-| [N1957](1957-n1957-a-restart-beside-a-stopped-guest-hangs.md) | A guest that restarts beside a stopped one gets no memory | Open |
+| [N1954](1954-n1954-a-bad-start-mark-fails-migrations.md) | One bad byte in a start mark fails migrations | Fixed |
+| [N1955](1955-n1955-capabilities-are-not-enough.md) | A daemon with the capabilities is told to get them | Fixed |
+| [N1956](1956-n1956-a-late-rate-undoes-a-change.md) | A domain's late swap rate undoes a later change | Fixed |
+| [N1957](1957-n1957-a-restart-beside-a-stopped-guest-hangs.md) | A guest that restarts beside a stopped one gets no memory | Fixed |
 | [N1970](1970-n1970-a-second-recovery-prefers-stale-pages.md) | A recovery that begins again prefers stale local pages | Fixed |
 | [N1971](1971-n1971-demoted-stale-pages-displace-current-ones.md) | An old disk's stale pages displace the right disk's | Open |
 | [N1972](1972-n1972-keeping-pages-counts-as-a-change.md) | Keeping pages on an old disk counts as a change | Fixed |
-| [N1973](1973-n1973-damaged-pool-pages-cost-kept-ones.md) | Damaged pool pages cost a guest its kept pages | Open |
-| [N1974](1974-n1974-a-lower-quota-costs-needed-pages.md) | A lower quota costs kept pages that the guest needs | Open |
-| [N1981](1981-n1981-a-full-node-mends-no-packed-copy.md) | A full node never mends a packed copy | Open |
-| [N1982](1982-n1982-a-whole-copy-without-its-release.md) | A whole copy that missed its release is not mended from a packed one | Open |
-| [N1983](1983-n1983-an-old-node-refuses-packed-copies.md) | A pool node of 0.2.0 refuses packed copies | Open |
-| [N1984](1984-n1984-a-bad-summary-beside-a-packed-copy.md) | A whole copy's last block is not mended from a packed one | Open |
+| [N1973](1973-n1973-damaged-pool-pages-cost-kept-ones.md) | Damaged pool pages cost a guest its kept pages | Fixed |
+| [N1974](1974-n1974-a-lower-quota-costs-needed-pages.md) | A lower quota costs kept pages that the guest needs | Fixed |
+| [N1981](1981-n1981-a-full-node-mends-no-packed-copy.md) | A full node never mends a packed copy | Fixed |
+| [N1982](1982-n1982-a-whole-copy-without-its-release.md) | A whole copy that missed its release is not mended from a packed one | Fixed |
+| [N1983](1983-n1983-an-old-node-refuses-packed-copies.md) | A pool node of 0.2.0 refuses packed copies | Fixed |
+| [N1984](1984-n1984-a-bad-summary-beside-a-packed-copy.md) | A whole copy's last block is not mended from a packed one | Fixed |
+| [N2000](2000-n2000-a-dimm-adds-a-whole-swap-rate.md) | Each DIMM adds a whole swap rate to its guest's | Fixed |
+| [N2001](2001-n2001-a-dimm-gets-another-guests-limits.md) | A DIMM gets the limits of another guest | Fixed |
+| [N2002](2002-n2002-a-stopped-guest-counts-as-a-debt.md) | A stopped guest makes every change of memory seem to fail | Fixed |
+| [N2003](2003-n2003-a-silent-source-costs-a-guest-its-limits.md) | A migration drops the guest's limits if etcd or the source's daemon is slow | Open |
+| [N2004](2004-n2004-a-quick-restart-is-taken-for-a-disk.md) | A guest that restarts at once is told that its VM is a swap disk | Fixed |
+| [N2005](2005-n2005-a-reload-fails-a-hot-plug.md) | A DIMM that is plugged in during a reload is refused | Fixed |
+| [N2006](2006-n2006-an-unpaged-domain-loses-its-quota.md) | A revert ends an unpaged domain on a host that has filled up | Open |
+| [N2010](2010-n2010-a-swap-rate-queues-a-start-behind-etcd.md) | A start with a swap rate queues behind starts that need etcd | Fixed |
+| [N2011](2011-n2011-a-former-host-gives-a-domain-stale-limits.md) | An unpaged or renamed domain gets stale limits from a former host | Fixed |
+| [N2012](2012-n2012-a-refused-boot-replaces-the-saved-limits.md) | A refused boot replaces a saved domain's limits | Fixed |
+| [N2020](2020-n2020-a-closed-connection-keeps-its-place.md) | A closed connection to a swap disk keeps the next one out | Fixed |
+| [N2040](2040-n2040-a-later-guests-lost-pages-are-zeros.md) | A later guest's lost pages are said to be zeros | Fixed |
+| [N2041](2041-n2041-kept-pages-go-for-room-that-is-not-needed.md) | An old disk gives up pages for room that it does not need | Open |
+| [N2042](2042-n2042-a-roll-call-ignores-bequests.md) | A roll call needs an order after two witnesses have drained | Fixed |
+| [N2043](2043-n2043-an-earlier-guests-pool-pages-cost-the-present-ones.md) | An earlier guest's pool pages cost the present one its own | Fixed |
+| [N2044](2044-n2044-idle-commits-make-a-current-copy-old.md) | Idle commits make a current copy of a disk old | Fixed |
+| [N2045](2045-n2045-an-empty-start-hides-an-old-etcd.md) | A start without the drive hides that etcd went back | Fixed |
+| [N2046](2046-n2046-a-missing-card-makes-a-machine-a-clone.md) | A card that a guest had makes a machine pass for a clone | Fixed |
+| [N2047](2047-n2047-one-damaged-pool-page-holds-up-a-recovery.md) | One damaged pool page holds up a recovery | Fixed |
+| [N2060](2060-n2060-cancelled-reads-of-packed-copies.md) | Cancelled reads of packed copies hold up the live ones | Fixed |
+| [N2061](2061-n2061-an-idle-node-never-mends-a-superblock.md) | An idle node never mends a superblock | Fixed |
+| [N2062](2062-n2062-status-hides-a-cut-link-and-a-slow-disk.md) | `status` names neither a cut pool link nor a slow pool disk | Fixed |
+| [N2063](2063-n2063-a-stuck-repair-stops-rebalancing.md) | One repair that cannot end stops all rebalancing | Fixed |
+| [N2064](2064-n2064-the-scrub-misses-the-logs-end.md) | The scrub misses an unreadable end of the log | Fixed |
+| [N2065](2065-n2065-a-host-finds-a-new-node-late.md) | A host finds a new node late, although the pool is nearly all reserved | Fixed |
+| [N2070](2070-n2070-retiring-a-host-aborts-packing-nodes.md) | Retiring a host aborts the pool nodes that are packing its copies | Fixed |
+| [N2071](2071-n2071-an-emptied-witness-never-ends-its-drain.md) | A witness that has lost its disk never ends its drain | Fixed |
+| [N2080](2080-n2080-an-unreadable-start-mark-hides-a-loss.md) | An unreadable start mark hides a loss from a migration | Fixed |
+| [N2081](2081-n2081-preconfig-with-a-dimm-ends-qemu.md) | `--preconfig` with a DIMM ends QEMU | Fixed |
+| [N2082](2082-n2082-suspicions-about-guests-that-are-no-bugs.md) | Suspicions about guests that are no bugs | Fixed |
+| [N2083](2083-n2083-an-unplugged-dimms-pages-reach-the-next.md) | An unplugged DIMM's pages reach the next one | Fixed |
+| [N2084](2084-n2084-a-scattered-copy-fails.md) | A swap disk's copy fails if it comes in over 1,024 pieces | Fixed |
+| [N2085](2085-n2085-a-large-outside-read-hangs-a-tiny-guest.md) | One large read by another process hangs a tiny guest | Fixed |
+| [N2100](2100-n2100-the-last-emptied-segment-stays.md) | A recovered host keeps the segment that its last free emptied | Open |
+| [N2101](2101-n2101-a-recovery-that-never-served-costs-an-order.md) | A recovery that never served costs an order | Open |
+| [N2102](2102-n2102-the-pacer-shares-out-room-that-is-not-there.md) | The pacer shares out room that is not there | Fixed |
+| [N2120](2120-n2120-a-restarting-pool-node-puts-off-a-refusal.md) | A pool node that keeps restarting puts a refusal off for ever | Fixed |
+| [N2121](2121-n2121-slow-reads-put-off-a-refusal.md) | Slow reads put a refusal off for ever | Fixed |
+| [N2122](2122-n2122-a-drain-onto-a-node-of-0-2-0-stalls.md) | A drain of packed copies onto a node of 0.2.0 stalls | Open |
+| [N2123](2123-n2123-false-holes-outlive-the-upgrade.md) | False holes outlive their node's upgrade | Open |
+| [N2130](2130-n2130-a-pinned-huge-page-hangs-a-tiny-guest.md) | A large read by another process still hangs a tiny guest that has a huge page | Fixed |
+| [N2131](2131-n2131-many-outside-reads-hang-a-guest.md) | Many large reads by another process hang a guest | Fixed |
+| [N2132](2132-n2132-a-run-outlasts-its-qemu.md) | `tierswap run` outlasts its QEMU if its parent ignores SIGCHLD | Fixed |
+| [N2140](2140-n2140-a-missed-poll-passes-for-a-serving-host.md) | Two tests take a missed poll for a host that serves | Fixed |
+| [N2141](2141-n2141-a-copy-that-is-being-deleted-counts-as-surviving.md) | A script counts a copy that is being deleted as surviving | Fixed |
+| [N2142](2142-n2142-a-test-reads-the-room-too-early.md) | A test reads a host's room before its cluster has settled | Fixed |
+| [N2200](2200-n2200-etcd-breaks-off-a-large-answer.md) | etcd breaks off a large answer, and a test fails | Fixed |
+| [N2220](2220-n2220-an-exact-clone-frees-the-originals-pages.md) | An exact clone deletes the pool pages of the original's guests | Fixed |
+| [N2221](2221-n2221-a-damaged-pool-copy-displaces-an-intact-one.md) | A damaged pool copy displaces an old disk's intact one | Open |
+| [N2222](2222-n2222-damaged-pool-pages-hold-up-a-recovery.md) | Damaged pool pages hold up a whole recovery | Open |
+| [N2240](2240-n2240-an-unplugged-dimms-pager-changes-the-next.md) | An unplugged DIMM's pager can still change the next one | Fixed |
+| [N2241](2241-n2241-a-domain-of-the-first-release-loses-its-limits.md) | A domain that 0.1.0 started loses its limits | Fixed |
+| [N2242](2242-n2242-a-refused-boot-leaves-its-swap-rate.md) | A refused boot leaves its swap rate on an operator's VM | Open |
+| [N2243](2243-n2243-a-boot-refused-for-its-dimm-replaces-saved-limits.md) | A boot that is refused only for its DIMM replaces the saved limits | Open |
+| [N2244](2244-n2244-a-neighbours-lock-makes-writes-fail.md) | Another process's lock on a guard makes a guest's writes fail in an outage | Open |
+| [N2245](2245-n2245-a-domain-unpaged-under-0-2-0-loses-its-limits.md) | An unpaged domain of an earlier release migrates without its limits | Open |
+| [N2246](2246-n2246-an-overdraft-exceeds-the-published-budget.md) | A pinned guest's overdraft exceeds the published budget | Open |
+| [N2247](2247-n2247-a-mild-cap-never-binds-beside-a-stopped-guest.md) | A mild cap never binds beside a stopped guest | Fixed |
+| [N2280](2280-n2280-two-damaged-members-both-stop.md) | Two members with damaged logs both stop | Fixed |
+| [N2281](2281-n2281-status-omits-vms-that-etcd-knows.md) | `status` omits VMs that etcd knows | Fixed |
+| [N2282](2282-n2282-two-loopback-names-collide.md) | Two loopback names that share a port collide | Fixed |
+| [N2301](2301-n2301-two-planted-bugs-had-become-harmless.md) | Two planted bugs had become harmless | Fixed |
+| [N2302](2302-n2302-six-seeds-that-are-not-traced.md) | Six failing seeds that are not traced | Open |
+| [N2303](2303-n2303-a-tight-pool-loses-a-node.md) | Guests wait for seconds when a tight pool loses a node | Open |

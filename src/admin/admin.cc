@@ -333,6 +333,29 @@ Result<pb::VmSpec> Admin::find_vm(const std::string& name, uint64_t id) {
                           vm->id(), id));
 }
 
+Result<> Admin::check_no_silent_namesake(const ClusterView& seen, const std::string& name) {
+  if (!seen.may_lack_hosts) return {};
+  pb::Request request;
+  request.mutable_read_ledger()->set_vm_name(name);
+  std::vector<Task<pb::Reply>> calls;
+  const auto ask = [](Peer& node, pb::Request asked) -> Task<pb::Reply> {
+    co_return co_await node.call(asked, tuning::kAdminConnectTimeout);
+  };
+  for (const auto& [node, peer] : parts_->connections) {
+    if (peer && node_named(node.first)) calls.push_back(ask(*peer, request));
+  }
+  for (const pb::Reply& reply : parts_->loop.run(gather(std::move(calls)))) {
+    for (const uint32_t id : reply.ledger_copy().namesakes().hosts_with()) {
+      const auto host = seen.hosts.find(id);
+      if (host != seen.hosts.end() && host->second && host->second->shard().serving()) continue;
+      return fail(Code::unreachable, fmt::format("cannot tell which VM is named {}, since {} has "
+                                                 "one too, and neither it nor etcd answers",
+                                                 name, host_name(id)));
+    }
+  }
+  return {};
+}
+
 Result<uint32_t> Admin::set_vm(const pb::VmLimits& limits) {
   const Result<pb::VmSpec> vm = find_vm(limits.name(), limits.id());
   if (!vm) return fail(vm);

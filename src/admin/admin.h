@@ -66,6 +66,8 @@ class Admin {
   std::vector<Result<pb::VmSockets>> add_vms(const std::vector<NewVm>& vms);
   // The VM that commands mean by the name. Fails unless it has the id, or that is zero.
   Result<pb::VmSpec> find_vm(const std::string& name, uint64_t id);
+  // Fails if etcd is silent, and the pool knows a VM of that name on a host that does not serve.
+  Result<> check_no_silent_namesake(const ClusterView& seen, const std::string& name);
   // Without an id in the request, these two mean the VM that has the name when they begin.
   Result<pb::VmRemoved> remove_vm(const pb::RemoveVm& request);
   Result<uint32_t> set_vm(const pb::VmLimits& limits);  // Returns the number of its host.

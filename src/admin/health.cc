@@ -37,6 +37,8 @@ constexpr ProblemKind kPoolDiskFailed{
     "POOL_DISK_FAILED",
     "Stop the node and replace its disk. The other copies serve meanwhile, and are repaired.",
     true};
+constexpr ProblemKind kPoolDiskSlow{
+    "POOL_DISK_SLOW", "Check its drive, or empty the node with `tierswap pool drain`."};
 constexpr ProblemKind kHostDown{
     "HOST_DOWN",
     "Start it, or repair its network. Its guests wait for it. If it is dead for "
@@ -297,19 +299,32 @@ class ProblemFinder {
   // A node that is down, or is not caught up itself, has a problem of its own.
   void examine_links(const ClusterView& view, const pb::PoolNodeStatus& node) {
     if (node.has_just_started()) return;
-    std::vector<uint32_t> running;
-    for (const uint32_t id : node.awaited()) {
+    const auto report_running = [&](const auto& peers, const char* since) {
+      std::vector<uint32_t> running;
+      for (const uint32_t id : peers) {
+        const pb::PoolNodeStatus* peer = status_of(view, id);
+        if (peer != nullptr && peer->caught_up() && !peer->has_just_started())
+          running.push_back(id);
+      }
+      if (!running.empty())
+        report(kPeerUnheard, fmt::format("has not heard from {} {}", names_of(running), since));
+    };
+    report_running(node.awaited(), "since its start");
+    std::vector<uint32_t> absent(node.absent().begin(), node.absent().end());
+    std::erase_if(absent, [&](uint32_t id) {  // The other end has named that link.
+      const auto is_this_node = [this](uint32_t it) { return node_name(PoolNodeId{it}) == node_; };
       const pb::PoolNodeStatus* peer = status_of(view, id);
-      if (peer != nullptr && peer->caught_up() && !peer->has_just_started()) running.push_back(id);
-    }
-    if (!running.empty())
-      report(kPeerUnheard, fmt::format("has not heard from {} since its start", names_of(running)));
+      return peer != nullptr && std::ranges::any_of(peer->awaited(), is_this_node);
+    });
+    report_running(absent, "for 10 s or more");
   }
 
   void examine(const ClusterView& view, const pb::PoolNodeStatus& node) {
     for (const std::string& why : node.unusable_evidence()) report(kNotUnderstood, why);
     if (node.caught_up()) {
       examine_links(view, node);
+      if (node.disk_is_slow())
+        report(kPoolDiskSlow, "its disk takes half a second or more to sync");
     } else {
       report(node.disk_has_failed() ? kPoolDiskFailed : kPoolNodeBehind,
              "waiting for " + node.waiting_for());

@@ -62,7 +62,7 @@ Task<Result<>> HostClient::set_vm(pb::VmLimits limits) {
   if (limits.resident_bytes() > 0) changes["resident_limit_bytes"] = limits.resident_bytes();
   if (limits.minimum_bytes() > 0) changes["resident_min_bytes"] = limits.minimum_bytes();
   if (limits.maximum_bytes() > 0) changes["resident_max_bytes"] = limits.maximum_bytes();
-  if (limits.unpage()) changes["unpage"] = true;
+  if (limits.has_unpage()) changes["unpage"] = limits.unpage();
   if (limits.weight() > 0) changes["weight"] = limits.weight();
   if (limits.has_swap_rate_bytes()) changes["swap_rate_bytes"] = limits.swap_rate_bytes();
   return patch(vm_target(limits.name(), limits.id()), std::move(changes));

@@ -58,7 +58,9 @@ std::vector<std::string> describe_risk(const std::string& node, const RiskSurvey
   } else if (unsound.empty() && unsure.empty()) {
     risk.emplace_back("No host that answered has a page without a copy on a running pool node.");
   }
-  if (unsound.empty()) {
+  if (unsound.empty() && survey.has_read_single_copies) {
+    risk.emplace_back("The running pool nodes have just read each copy that has no partner.");
+  } else if (unsound.empty()) {
     risk.push_back(fmt::format(
         "The other copies were not read for this: a page whose other copy has gone bad unnoticed "
         "is lost with {}.",

@@ -14,6 +14,7 @@ struct RiskSurvey {
   std::map<std::string, pb::Reply> replies;  // Of the nodes that answered, by their names.
   std::set<std::string> silent;              // All others.
   std::set<std::string> starting;            // Of those, the ones that say only that.
+  bool has_read_single_copies = false;       // Every pool node that answered has, just before.
   Duration steady_for{};  // Before this round, the same pool nodes had been silent for so long.
 };
 

@@ -239,7 +239,9 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
     if (host_named(name) && !roster.retired.contains(name)) nodes->try_emplace(name, address);
   }
   nodes->insert(pool.begin(), pool.end());
-  const RiskSurvey survey = co_await survey_for(node, *nodes);
+  // With --force the operator has decided, and hosts may be waiting for the retirement.
+  const Time read_until = order.force ? loop_.now() + tuning::kForcedRemovalReadTime : kNever;
+  const RiskSurvey survey = co_await survey_for(node, *nodes, read_until);
   if (const Result<> known = check_release(node); !known) co_return fail(known);
   if (survey.starting.contains(node)) {
     co_return fail(Code::conflict,
@@ -277,38 +279,65 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
   co_return report;
 }
 
-// If the node is silent, it is repeated until the hosts can tell what the others hold.
-Task<RiskSurvey> Removal::survey_for(std::string node, Addresses nodes) {
+// If the node is silent, the others read their single copies, and the survey is repeated until the
+// hosts can tell what those nodes hold.
+Task<RiskSurvey> Removal::survey_for(std::string node, Addresses nodes, Time read_until) {
   std::vector<std::string> silent_in_pool;
   Time steady_since = loop_.now();
+  bool has_read = false;
   for (Retry retry(loop_, tuning::kRemovalInventoryRetry);; co_await retry.wait()) {
     const Time asked_at = loop_.now();
     RiskSurvey survey;
     survey.replies = co_await ask_all(nodes, status_request(), &survey.starting);
+    if (survey.replies.contains(node) || survey.starting.contains(node)) co_return survey;
     std::vector<std::string> silent = silent_among(nodes, survey.replies);
     survey.silent = {silent.begin(), silent.end()};
     std::erase_if(silent, [](const std::string& name) { return !node_named(name); });
-    if (std::exchange(silent_in_pool, silent) != silent) steady_since = asked_at;
+    if (std::exchange(silent_in_pool, silent) != silent) {
+      steady_since = asked_at;
+      has_read = false;
+    }
+    if (const Time until = std::exchange(read_until, Time::min()); loop_.now() < until) {
+      has_read = co_await read_single_copies(nodes, survey.replies, until);
+      steady_since = loop_.now();
+      retry.reset();
+      continue;
+    }
+    survey.has_read_single_copies = has_read;
     survey.steady_for = asked_at - steady_since;
-    if (survey.replies.contains(node) || survey.starting.contains(node) ||
-        !awaits_inventory(survey) || retry.is_exhausted())
-      co_return survey;
+    if (!awaits_inventory(survey) || retry.is_exhausted()) co_return survey;
   }
 }
 
-// For a running node. It takes about as long as reading the node's disk.
-Task<Result<>> Removal::verify_second_copies(RemovalOrder order, std::string address) {
-  const std::string node = node_name(PoolNodeId{order.id});
-  Peer peer(loop_, network_, node, std::move(address));
+// Returns whether all have. A node of protocol 6 does not know the request.
+Task<bool> Removal::read_single_copies(Addresses nodes, Replies statuses, Time until) {
   pb::Request request;
-  pb::CopyCursor& cursor = *request.mutable_verify_copies();
-  spdlog::info(
-      "other nodes are reading their copies of what {} holds, in the order of the hosts' numbers",
-      node);
-  Time next_report = loop_.now();
+  request.mutable_read_single_copies();
+  std::vector<Task<Result<>>> reads;
+  bool is_complete = true;
+  for (const auto& [name, reply] : statuses) {
+    if (!reply.has_pool_node_status()) continue;
+    if (reply.pool_node_status().disk_has_failed()) {
+      is_complete = false;
+    } else {
+      reads.push_back(read_in_batches(name, nodes.at(name), request, until));
+    }
+  }
+  for (const Result<>& read : co_await gather(std::move(reads))) is_complete &= read.has_value();
+  co_return is_complete;
+}
+
+Task<Result<>> Removal::read_in_batches(std::string node, std::string address, pb::Request request,
+                                        Time until) {
+  Peer peer(loop_, network_, node, std::move(address));
+  const bool is_own = request.has_read_single_copies();
+  pb::CopyCursor& cursor =
+      is_own ? *request.mutable_read_single_copies() : *request.mutable_verify_copies();
+  Time next_report = loop_.now() + (is_own ? tuning::kRemovalProgressInterval : 0s);
   uint64_t batches = 0;
-  for (Retry retry(loop_, tuning::kRemovalVerifyRetry);;) {
-    const pb::Reply reply = co_await peer.call(request, tuning::kRemovalVerifyTimeout);
+  for (Retry retry(loop_, tuning::kRemovalVerifyRetry); loop_.now() < until;) {
+    const Time answer_by = std::min(until, loop_.now() + tuning::kRemovalVerifyTimeout);
+    const pb::Reply reply = co_await peer.call(request, answer_by - loop_.now());
     if (reply.has_copies_verified()) {
       cursor = reply.copies_verified();
       if (!cursor.has_after()) co_return {};
@@ -316,19 +345,33 @@ Task<Result<>> Removal::verify_second_copies(RemovalOrder order, std::string add
       ++batches;
       if (loop_.now() < next_report) continue;
       next_report = loop_.now() + tuning::kRemovalProgressInterval;
-      spdlog::info("they have read batch {}, and reached the pages of {}", batches,
+      spdlog::info("{} read batch {}, and reached the pages of {}",
+                   is_own ? node + " has" : "they have", batches,
                    host_name(cursor.after().owner()));
     } else if (failed_with(outcome(reply), Code::unreachable) && !retry.is_exhausted()) {
       co_await retry.wait();
     } else {
-      co_return fail(
-          Code::conflict,
-          fmt::format("{} is running, and may hold the only good copy of some pages: {}. "
-                      "Empty it first with `tierswap pool drain {}`, or stop it to give "
-                      "those up.",
-                      node, reply.error_message(), order.id));
+      co_return fail(Code::conflict, reply.error_message());
     }
   }
+  co_return fail(Code::unreachable, "the time is up");
+}
+
+// For a running node. It takes about as long as reading the node's disk.
+Task<Result<>> Removal::verify_second_copies(RemovalOrder order, std::string address) {
+  const std::string node = node_name(PoolNodeId{order.id});
+  pb::Request request;
+  request.mutable_verify_copies();
+  spdlog::info(
+      "other nodes are reading their copies of what {} holds, in the order of the hosts' numbers",
+      node);
+  const Result<> read = co_await read_in_batches(node, std::move(address), request, kNever);
+  if (read) co_return {};
+  co_return fail(Code::conflict,
+                 fmt::format("{} is running, and may hold the only good copy of some pages: {}. "
+                             "Empty it first with `tierswap pool drain {}`, or stop it to give "
+                             "those up.",
+                             node, read.error().message, order.id));
 }
 
 // For a running node. It may not know yet that a partner has fallen silent, restarted, lost its

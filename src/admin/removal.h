@@ -52,7 +52,10 @@ class Removal {
   Task<Result<Report>> check_host(RemovalOrder order, Addresses pool);
   Task<Result<Report>> check_pool_node(RemovalOrder order, Roster roster, Addresses pool,
                                        std::optional<Registry::Check>& check);
-  Task<RiskSurvey> survey_for(std::string node, Addresses nodes);
+  Task<RiskSurvey> survey_for(std::string node, Addresses nodes, Time read_until);
+  Task<bool> read_single_copies(Addresses nodes, Replies statuses, Time until);
+  Task<Result<>> read_in_batches(std::string node, std::string address, pb::Request request,
+                                 Time until);
   Task<Result<>> check_second_copies(RemovalOrder order, Addresses pool);
   Task<Result<>> verify_second_copies(RemovalOrder order, std::string address);
   Task<Result<bool>> has_drained_unrecorded(RemovalOrder order, Addresses pool);

@@ -148,9 +148,10 @@ class StatusPoll {
     note_expiry("etcd/" + std::to_string(id), (*member)->certificate_expiry());
     if (!roster) co_return;
     if (has_operators_key() && !config_.has_external_etcd()) start(ask_release_of_member(id));
-    if (!std::exchange(listed_, true)) co_await ask_listed_nodes(registry, *roster);
+    if (!is_listing_) co_await list_in_turn(registry, *roster);
     if (has_operators_key() && co_await is_full(**member))
       answer = fail(Code::no_space, "it is full (NOSPACE), and takes no writes");
+    co_await list_in_turn(registry, *roster);
   }
 
   // The first release passes that request on to etcd, which does not know it.
@@ -171,7 +172,17 @@ class StatusPoll {
     return own && own->name().value_or("") == "admin";
   }
 
-  Task<> ask_listed_nodes(Registry& registry, Roster roster) {
+  // The lists are long, so a member is asked for them only if those before it have failed.
+  Task<> list_in_turn(Registry& registry, Roster roster) {
+    while (is_listing_) co_await progress_.wait();
+    if (has_lists_) co_return;
+    is_listing_ = true;
+    has_lists_ = co_await ask_listed_nodes(registry, std::move(roster));
+    is_listing_ = false;
+    progress_.notify();
+  }
+
+  Task<bool> ask_listed_nodes(Registry& registry, Roster roster) {
     retired_ = roster.retired;
     for (const pb::PoolMember& node : roster.pool_members) {
       if (node.state() == pb::PoolMember::DRAINING) draining_.insert(node.id());
@@ -182,18 +193,20 @@ class StatusPoll {
       }
     }
     const auto hosts = co_await registry.hosts();
-    if (!hosts) co_return;
+    if (!hosts) co_return false;
     view_.may_lack_hosts = false;
     for (const pb::HostRecord& host : *hosts) start(ask_host(host.id(), host.address()));
-    if (unserved_ == UnservedVms::listed) co_await list_vms_if_needed(registry);
+    co_return unserved_ != UnservedVms::listed || co_await list_vms_if_needed(registry);
   }
 
   // Only the deadline shows for sure that a host hangs, and by then it is too late to ask etcd. So
   // the VMs are listed if any host has not answered in half the time.
-  Task<> list_vms_if_needed(Registry& registry) {
+  Task<bool> list_vms_if_needed(Registry& registry) {
     while (open_host_calls_ > 0 && loop_.now() < half_time_) co_await progress_.wait(half_time_);
-    if (view_.check_has_all_vms("")) co_return;
-    if (auto vms = co_await registry.vms()) view_.unserved_vms = std::move(*vms);
+    if (view_.check_has_all_vms("")) co_return true;
+    auto vms = co_await registry.vms();
+    if (vms) view_.unserved_vms = std::move(*vms);
+    co_return vms.has_value();
   }
 
   bool serves(OwnerId owner) const {
@@ -215,7 +228,8 @@ class StatusPoll {
   std::set<std::string> retired_;
   std::set<uint32_t> draining_;
   size_t open_host_calls_ = 0;
-  bool listed_ = false;
+  bool is_listing_ = false;
+  bool has_lists_ = false;
   Signal progress_;
   Scope tasks_;
 };

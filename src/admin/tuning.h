@@ -52,6 +52,8 @@ constexpr RetryPolicy kRemovalInventoryRetry{.delay = 500ms, .timeout = 20s};
 constexpr Duration kRemovalVerifyTimeout = 60s;
 constexpr RetryPolicy kRemovalVerifyRetry{.delay = 1s, .max_attempts = 3};
 constexpr Duration kRemovalProgressInterval = 5s;  // Between the lines that say how far it is.
+// How long `pool rm --force` of a silent node lets the others read their single copies.
+constexpr Duration kForcedRemovalReadTime = 15s;
 
 // How long `host rm --force` waits for a host that answers to serve, before it refuses.
 constexpr RetryPolicy kRemovalServingRetry{.delay = kAdminRetryDelay, .timeout = 10s};

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 
 #include <array>
 #include <boost/endian/arithmetic.hpp>
@@ -77,6 +78,16 @@ Result<> mark_copy_lost(const std::string& nbd_socket) {
   const std::string progress = progress_path(nbd_socket);
   if (::unlink(progress.c_str()) == 0 || errno == ENOENT) return {};
   return fail_errno("cannot remove " + progress);
+}
+
+Result<> mark_arriving(const Fd& guard) {
+  if (::flock(guard.get(), LOCK_SH | LOCK_NB) == 0) return {};
+  return fail_errno("cannot lock the guard of a migration");
+}
+
+bool is_marked_arriving(const std::string& nbd_socket) {
+  const Fd guard(::open(guard_path(nbd_socket).c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
+  return guard && ::flock(guard.get(), LOCK_EX | LOCK_NB) != 0;
 }
 
 GuardOptions guard_options(const std::string& nbd_socket, size_t number) {

@@ -17,6 +17,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "io/linux/fd.h"
 
 namespace tierswap::attach {
 
@@ -39,6 +40,10 @@ Result<CopyState> read_guard(const std::string& nbd_socket);
 // For a disk that has lost pages. QEMU never copies a part twice, so a guest that is still on its
 // way must not arrive. One that has arrived is not affected.
 Result<> mark_copy_lost(const std::string& nbd_socket);
+
+// The process that checks a migration keeps a lock on its open guard until the guest has arrived.
+Result<> mark_arriving(const Fd& guard);
+bool is_marked_arriving(const std::string& nbd_socket);
 
 // The arguments of two `-blockdev` options. Each of a guest's disks needs another number.
 struct GuardOptions {

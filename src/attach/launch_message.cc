@@ -1,9 +1,11 @@
 #include "attach/launch_message.h"
 
+#include <fmt/core.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
 #include <cstring>
+#include <sstream>
 
 namespace tierswap::launch {
 namespace {
@@ -18,6 +20,17 @@ struct Envelope {
 };
 
 }  // namespace
+
+DimmVm DimmVm::parse(const std::string& text) {
+  DimmVm vm;
+  std::istringstream words(text);
+  std::getline(words >> vm.size_bytes >> vm.resident_bytes >> std::ws, vm.socket, '\0');
+  return vm;
+}
+
+std::string DimmVm::text() const {
+  return fmt::format("{} {} {}", size_bytes, resident_bytes, socket);
+}
 
 Fd connect_to_launch_socket(const std::filesystem::path& folder) {
   sockaddr_un address{.sun_family = AF_UNIX};

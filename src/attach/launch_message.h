@@ -32,6 +32,22 @@ inline std::filesystem::path socket_in(const std::filesystem::path& folder) {
   return folder / "launch";
 }
 
+// That of the VM for a guest's DIMM, before it is made into a name that a VM can have.
+inline std::string dimm_name(const std::string& guest, uint32_t number) {
+  return guest + ".mem" + std::to_string(number);
+}
+
+// A second VM, for the end of a RAM that the guest's own VM cannot hold. As text, it follows the
+// NUL after the first one's socket, and goes to the library through the environment.
+struct DimmVm {
+  static DimmVm parse(const std::string& text);
+  std::string text() const;
+
+  std::string socket;
+  uint64_t size_bytes = 0;  // Zero if there is none.
+  uint64_t resident_bytes = 0;
+};
+
 // None of these blocks. The first leaves the reason for a failure in errno.
 Fd connect_to_launch_socket(const std::filesystem::path& folder);
 // A failure is left for the peer to notice, as a hang-up.

@@ -48,6 +48,12 @@ bool has_page(const Fd& memfd, PageNo page) {
   return ::lseek(memfd.get(), offset, SEEK_DATA) == offset;
 }
 
+int64_t count_pages(const Fd& memfd) {
+  struct stat about{};
+  ::fstat(memfd.get(), &about);
+  return about.st_blocks * S_BLKSIZE / int64_t{kPageSize};
+}
+
 Mapping::~Mapping() {
   if (!bytes_.empty()) ::munmap(bytes_.data(), bytes_.size());
 }

@@ -18,6 +18,7 @@ Result<Fd> create_memfd(const char* name, uint64_t bytes);
 bool is_sealed_memfd(const Fd& fd, uint64_t bytes);
 
 bool has_page(const Fd& memfd, PageNo page);
+int64_t count_pages(const Fd& memfd);  // Those that are no holes.
 
 // Owns a shared, writable mapping.
 class Mapping {

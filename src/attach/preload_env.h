@@ -12,6 +12,7 @@ inline constexpr const char* kLibrary = "libtierswap-preload.so";
 
 inline constexpr const char* kSocket = "TIERSWAP_MEMORY_SOCKET";
 inline constexpr const char* kResidentBytes = "TIERSWAP_RESIDENT_BYTES";
+inline constexpr const char* kDimmVm = "TIERSWAP_DIMM_VM";  // See launch::DimmVm.
 // The blocks that QEMU will map, as format_blocks() writes them.
 inline constexpr const char* kBlocks = "TIERSWAP_BLOCKS";
 // The memory that may be plugged in later, and the guest after which its VMs are named.

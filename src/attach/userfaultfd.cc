@@ -90,13 +90,24 @@ std::optional<PageNo> Userfaultfd::faulted_page(const uffd_msg& event) const {
   return static_cast<PageNo>(page);
 }
 
+void Userfaultfd::leave_region() {
+  if (!gate_->is_shut.exchange(true)) const std::scoped_lock wait(gate_->in_use);
+}
+
+int Userfaultfd::change(unsigned long command, void* request) const {
+  const std::shared_lock lock(gate_->in_use);
+  if (!gate_->is_shut) return ::ioctl(fd(), command, request);
+  errno = ECANCELED;
+  return -1;
+}
+
 Result<> Userfaultfd::copy(PageNo first, ByteView contents, bool is_protected) const {
   uffdio_copy request{.dst = range_of({first, 1}).start,
                       .src = reinterpret_cast<uint64_t>(contents.data()),
                       .len = contents.size(),
                       .mode = is_protected ? UFFDIO_COPY_MODE_WP : 0};
   // EAGAIN means that only a part was copied, or that the guest was changing its mappings.
-  while (::ioctl(fd(), UFFDIO_COPY, &request) != 0) {
+  while (change(UFFDIO_COPY, &request) != 0) {
     // One call cannot cross from one mapping into the next, and any madvise() may split a mapping.
     if (errno == ENOENT && request.len > kPageSize) {
       const ByteView rest = contents.substr(contents.size() - request.len);
@@ -126,14 +137,13 @@ Result<> Userfaultfd::copy(PageNo first, ByteView contents, bool is_protected) c
 bool Userfaultfd::set_protected(PageRange pages, bool on) const {
   uffdio_writeprotect request{.range = range_of(pages),
                               .mode = on ? UFFDIO_WRITEPROTECT_MODE_WP : 0};
-  return ::ioctl(fd(), UFFDIO_WRITEPROTECT, &request) == 0;
+  return change(UFFDIO_WRITEPROTECT, &request) == 0;
 }
 
 bool Userfaultfd::set_registered(PageRange pages, bool on) const {
   uffdio_register request{.range = range_of(pages),
                           .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
-  return (on ? ::ioctl(fd(), UFFDIO_REGISTER, &request)
-             : ::ioctl(fd(), UFFDIO_UNREGISTER, &request.range)) == 0;
+  return (on ? change(UFFDIO_REGISTER, &request) : change(UFFDIO_UNREGISTER, &request.range)) == 0;
 }
 
 void Userfaultfd::wake(PageRange pages) const {

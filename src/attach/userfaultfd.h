@@ -4,7 +4,11 @@
 
 #include <linux/userfaultfd.h>
 
+#include <atomic>
+#include <memory>
+#include <mutex>
 #include <optional>
+#include <shared_mutex>
 #include <span>
 
 #include "base/ids.h"
@@ -47,12 +51,23 @@ class Userfaultfd {
   // While pages are not registered, a touch fills a hole with zeros, and none can be protected.
   bool set_registered(PageRange pages, bool on) const;
 
+  // Linux lets a userfaultfd change whatever is registered at its addresses, even with another one.
+  // Call this before the guest can use them anew. Once it returns, every change fails.
+  void leave_region();
+
  private:
+  struct Gate {
+    std::shared_mutex in_use;
+    std::atomic<bool> is_shut = false;
+  };
+
+  int change(unsigned long command, void* request) const;
   Userfaultfd(Fd fd, Region region) : fd_(std::move(fd)), region_(region) {}
   uffdio_range range_of(PageRange pages) const;
 
   Fd fd_;
   Region region_;
+  std::unique_ptr<Gate> gate_ = std::make_unique<Gate>();
 };
 
 }  // namespace tierswap

@@ -3,10 +3,14 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/log_room.h"
+
 namespace tierswap {
 
 void broken(const char* invariant, std::source_location where) {
-  std::fprintf(stderr, "%s:%u: broken invariant: %s\n", where.file_name(), where.line(), invariant);
+  if (log_has_room())
+    std::fprintf(stderr, "%s:%u: broken invariant: %s\n", where.file_name(), where.line(),
+                 invariant);
   std::abort();
 }
 

@@ -1,6 +1,7 @@
 // Defines a command that runs a daemon from a config file.
 #pragma once
 
+#include "base/log_room.h"
 #include "cli/command.h"
 #include "daemon/config.h"
 #include "daemon/fatal_signals.h"
@@ -24,8 +25,9 @@ CLI::App& add_daemon(CLI::App& program, const std::string& name, const std::stri
     explain_fatal_signals();
     never_wait_for_log_reader();
     const Result<Config> config = read_config<Config>(*file);
-    if (!config) return fail(config);
-    return run(*config);
+    const Result<> ended = config ? run(*config) : fail(config);
+    if (!ended && !log_has_room()) throw CLI::RuntimeError(1);
+    return ended;
   });
   return *command.group("Daemons");
 }

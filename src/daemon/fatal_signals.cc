@@ -2,7 +2,6 @@
 
 #include <execinfo.h>
 #include <fmt/core.h>
-#include <poll.h>
 #include <unistd.h>
 
 #include <array>
@@ -10,33 +9,29 @@
 #include <cstring>
 #include <tuple>
 
-#include "daemon/tuning.h"
+#include "base/log_room.h"
 
 namespace tierswap {
 namespace {
 
 void print_stack() {
   std::array<void*, 64> frames{};
-  ::backtrace_symbols_fd(frames.data(), ::backtrace(frames.data(), frames.size()), STDERR_FILENO);
-}
-
-// Otherwise a log that nobody reads would keep the process from ending.
-bool log_has_room() {
-  pollfd out{.fd = STDERR_FILENO, .events = POLLOUT};
-  return ::poll(&out, 1, tuning::kLogReaderPatience / 1ms) > 0;
+  const int count = ::backtrace(frames.data(), frames.size());
+  for (int i = 0; i < count && log_has_room(); ++i)
+    ::backtrace_symbols_fd(&frames[i], 1, STDERR_FILENO);
 }
 
 // The signal may have interrupted any code, so this takes no lock and allocates nothing.
 void explain_and_die(int number, siginfo_t* about, void* /*context*/) {
   const bool sent = about->si_code <= 0;
   const bool gave_reason = number == SIGABRT && sent && about->si_pid == ::getpid();
-  if (!gave_reason && log_has_room()) {
+  if (!gave_reason) {
     if (!sent && number != SIGINT) print_stack();
     std::array<char, 80> line{};
     char* end = fmt::format_to(line.data(), "stopping: SIG{} from ", ::sigabbrev_np(number));
     end = sent ? fmt::format_to(end, "process {}\n", about->si_pid)
                : fmt::format_to(end, "the kernel\n");
-    std::ignore = ::write(STDERR_FILENO, line.data(), end - line.data());
+    if (log_has_room()) std::ignore = ::write(STDERR_FILENO, line.data(), end - line.data());
   }
   ::raise(number);
 }

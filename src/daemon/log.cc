@@ -1,7 +1,6 @@
 #include "daemon/log.h"
 
 #include <fmt/core.h>
-#include <poll.h>
 #include <spdlog/sinks/dist_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -10,7 +9,7 @@
 #include <array>
 #include <climits>
 
-#include "daemon/tuning.h"
+#include "base/log_room.h"
 
 namespace tierswap {
 namespace {
@@ -25,23 +24,18 @@ class DroppingSink : public spdlog::sinks::dist_sink_mt {
 
  private:
   void sink_it_(const spdlog::details::log_msg& line) override {
-    if (dropped_ > 0 && has_room(0s)) {
+    if (dropped_ > 0 && log_has_room({})) {
       const std::string notice =
           fmt::format("dropped {} lines, since nothing read this log", std::exchange(dropped_, 0));
       dist_sink::sink_it_({line.logger_name, spdlog::level::warn, notice});
     }
-    if (dropped_ > 0 || !has_room(tuning::kLogReaderPatience)) {
+    if (dropped_ > 0 || !log_has_room()) {
       ++dropped_;
       return;
     }
     spdlog::details::log_msg cut = line;
     cut.payload = {line.payload.data(), std::min(line.payload.size(), kMaxLineBytes)};
     dist_sink::sink_it_(cut);
-  }
-
-  static bool has_room(Duration patience) {
-    pollfd out{.fd = STDERR_FILENO, .events = POLLOUT};
-    return ::poll(&out, 1, static_cast<int>(patience / 1ms)) > 0;
   }
 
   uint64_t dropped_ = 0;

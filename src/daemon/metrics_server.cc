@@ -8,6 +8,7 @@
 
 #include "base/address.h"
 #include "daemon/tuning.h"
+#include "io/linux/listen_address.h"
 
 namespace tierswap {
 namespace {
@@ -53,7 +54,8 @@ http::response<http::string_body> respond(const std::string& path, HealthReport 
 class BeastMetricsServer final : public MetricsServer {
  public:
   BeastMetricsServer(LinuxLoop& loop, const tcp::endpoint& endpoint, Reporter reporter)
-      : loop_(loop), acceptor_(loop.context(), endpoint), reporter_(std::move(reporter)) {
+      : loop_(loop), acceptor_(bind_to(loop.context(), endpoint)), reporter_(std::move(reporter)) {
+    acceptor_.listen();
     tasks_.spawn(accept_loop());
   }
 
@@ -112,7 +114,7 @@ Result<std::unique_ptr<MetricsServer>> MetricsServer::open(LinuxLoop& loop,
   try {
     const auto found =
         tcp::resolver(loop.context()).resolve(parsed->host, std::to_string(parsed->port));
-    return std::make_unique<BeastMetricsServer>(loop, found.begin()->endpoint(),
+    return std::make_unique<BeastMetricsServer>(loop, listen_endpoint(address, *found.begin()),
                                                 std::move(reporter));
   } catch (const boost::system::system_error& error) {
     return fail(Code::io, "cannot serve metrics on " + address + ": " + error.code().message());

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "daemon/tuning.h"
+#include "io/linux/listen_address.h"
 #include "io/linux/name_lookup.h"
 
 namespace tierswap {
@@ -19,7 +20,6 @@ Task<Result<>> Port::check() {
 }
 
 Task<Result<>> Port::open(Listen listen, Time deadline) {
-  using Acceptor = boost::asio::ip::tcp::acceptor;
   if (!lookup_) co_return {};
   const auto failed = [this](Code code, const std::string& why) {
     return fail(code, "cannot listen on " + address_ + ": " + why);
@@ -30,11 +30,9 @@ Task<Result<>> Port::open(Listen listen, Time deadline) {
     co_await loop_.sleep(tuning::kOwnNamePollInterval);
   }
   if (lookup_->endpoints.empty()) co_return failed(Code::unreachable, lookup_->error.message());
-  const auto endpoint = lookup_->endpoints.begin()->endpoint();
+  const auto endpoint = listen_endpoint(address_, *lookup_->endpoints.begin());
   try {
-    Acceptor trial(loop_.context(), endpoint.protocol());
-    trial.set_option(Acceptor::reuse_address(true));
-    trial.bind(endpoint);
+    bind_to(loop_.context(), endpoint);
   } catch (const boost::system::system_error& error) {
     const bool is_taken = error.code() == boost::asio::error::address_in_use;
     co_return failed(is_taken ? Code::conflict : Code::unreachable, error.code().message());

@@ -27,10 +27,6 @@ constexpr size_t kMaxMetricsRequestBytes = 16 * kKiB;
 constexpr Duration kMetricsRequestTimeout = 5s;
 constexpr Duration kMetricsAcceptRetryDelay = 100ms;  // Beside those answers, or after a failure.
 
-// How long a line of the log waits for a reader that lags. Once one is dropped, none waits until
-// the reader has moved again.
-constexpr Duration kLogReaderPatience = 50ms;
-
 // How often a node asks etcd for renewals and revocations. It bounds how long a stolen key still
 // works, and costs two reads.
 constexpr Duration kKeyUpdateInterval = 5s;

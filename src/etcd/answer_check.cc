@@ -19,16 +19,26 @@ std::string_view contents_of(std::string_view answer) {
   return answer.substr(answer.find('}') + 1);
 }
 
-json revision_of(const std::string& answer) {
-  json opening = json::parse(answer.substr(0, answer.find('}') + 1) + '}', nullptr,
-                             /*allow_exceptions=*/false);
-  return opening.is_object() ? opening["header"]["revision"] : json();
+json object_in(const std::string& text) {
+  json parsed = json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (!parsed.is_object()) return json::object();
+  return parsed;
+}
+
+uint64_t revision_of(const std::string& answer) {
+  return etcd_number_at(object_in(answer.substr(0, answer.find('}') + 1) + '}'),
+                        "/header/revision");
+}
+
+ValueDigest digest_in(const json& pair, uint64_t revision) {
+  return ValueDigest::of(revision, etcd_bytes_at(pair, "/key").value_or(""),
+                         etcd_bytes_at(pair, "/value").value_or(""));
 }
 
 // Revision zero is the newest. The answer is empty after a failure.
-Task<std::string> read(EtcdPeer& member, const EtcdRead& keys, json revision) {
+Task<std::string> read(EtcdPeer& member, const EtcdRead& keys, uint64_t revision) {
   json request = keys.to_json();
-  request["revision"] = std::move(revision);
+  request["revision"] = revision;
   HttpAnswer answer =
       co_await member.etcd().post("/v3/kv/range", request.dump(), tuning::kProxyIoTimeout);
   co_return answer.status == kHttpOk ? std::move(answer.body) : "";
@@ -40,8 +50,9 @@ bool agree(const std::string& one, const std::string& other) {
 
 }  // namespace
 
-AnswerCheck::AnswerCheck(LinuxLoop& loop, EtcdPeer self, std::vector<EtcdPeer> others)
-    : loop_(loop), members_(std::move(others)), answers_(members_.size() + 1) {
+AnswerCheck::AnswerCheck(LinuxLoop& loop, KnownValues& known, EtcdPeer self,
+                         std::vector<EtcdPeer> others)
+    : loop_(loop), known_(known), members_(std::move(others)), answers_(members_.size() + 1) {
   members_.push_back(std::move(self));
   for (EtcdPeer& member : members_)
     member.etcd().keep_open_up_to(tuning::kEtcdMaxIdleConfirmationConnections);
@@ -49,19 +60,30 @@ AnswerCheck::AnswerCheck(LinuxLoop& loop, EtcdPeer self, std::vector<EtcdPeer> o
 
 asio::awaitable<bool> AnswerCheck::confirms(const ProxyRules::Request& request,
                                             const std::string& answer) {
-  if (members_.size() == 1) co_return true;
   co_return co_await await_task(tasks_, check(request, answer));
 }
 
 Task<bool> AnswerCheck::check(const ProxyRules::Request& request, std::string answer) {
-  const std::optional<EtcdSwap> swap = EtcdSwap::parse(request.body);
-  const std::optional<EtcdRead> keys = swap ? EtcdRead{swap->key} : EtcdRead::parse(request.body);
-  if (!keys) co_return false;
-  if (swap) {  // Each member has decided it by its own database, so what it has left is compared.
-    answer = co_await read(members_.back(), *keys, revision_of(answer));
-    if (answer.empty()) co_return false;
+  Poll poll{{}, std::move(answer), Signal(loop_)};
+  const json asked = object_in(request.body);
+  if (const KeyValue::Value key = etcd_bytes_at(asked, "/compare/0/key")) {
+    poll.keys = {*key};
+    const uint64_t revision = revision_of(poll.own);
+    const bool has_succeeded = object_in(poll.own).value("succeeded", false);
+    if (has_succeeded) poll.guard = etcd_bytes_at(asked, "/compare/1/key");
+    if (const auto put = "/success/0/request_put"_json_pointer;
+        has_succeeded && asked.contains(put))
+      poll.swapped = digest_in(asked[put], revision);
+    // Each member has decided it by its own database, so what it has left is compared.
+    if (members_.size() > 1 || !has_succeeded)
+      poll.own = co_await read(members_.back(), poll.keys, revision);
+    if (poll.own.empty()) co_return false;
+  } else if (const std::optional<EtcdRead> keys = EtcdRead::parse(request.body);
+             keys && request.path.ends_with(EtcdRead::kMethod)) {
+    poll.keys = *keys;
+  } else {
+    co_return true;  // An operator's other calls of etcd, such as for its list of members.
   }
-  Poll poll{*keys, std::move(answer), Signal(loop_)};
   Scope asking;
   const size_t first = preferred_;
   for (size_t asked = 0; asked < members_.size() && !poll.is_confirmed; ++asked) {
@@ -79,7 +101,9 @@ Task<bool> AnswerCheck::check(const ProxyRules::Request& request, std::string an
 }
 
 Task<> AnswerCheck::ask(size_t member, Poll& poll) {
-  const bool agrees = co_await vouches(members_[member], poll.keys, poll.own);
+  const bool is_self = member == members_.size() - 1;
+  const bool agrees =
+      co_await (is_self ? vouches_alone(poll) : vouches(members_[member], poll.keys, poll.own));
   answers_[member] += agrees;
   if (agrees) preferred_ = member;
   poll.is_confirmed |= agrees;
@@ -87,19 +111,42 @@ Task<> AnswerCheck::ask(size_t member, Poll& poll) {
 }
 
 Task<bool> AnswerCheck::vouches(EtcdPeer& member, const EtcdRead& keys, const std::string& own) {
-  if (EtcdPeer& self = members_.back(); &member != &self) {
-    const std::string newest = co_await read(member, keys, 0);
-    if (agree(newest, own)) co_return true;
-    if (newest.empty()) co_return false;
-    // The keys may have changed since. Then this member has taken those changes too.
-    const std::string earlier = co_await read(member, keys, revision_of(own));
-    const std::string later = co_await read(self, keys, revision_of(newest));
-    co_return agree(earlier, own) && agree(later, newest);
+  const std::string newest = co_await read(member, keys, 0);
+  if (agree(newest, own)) co_return true;
+  if (newest.empty()) co_return false;
+  // The keys may have changed since. Then this member has taken those changes too.
+  const std::string earlier = co_await read(member, keys, revision_of(own));
+  const std::string later = co_await read(members_.back(), keys, revision_of(newest));
+  co_return agree(earlier, own) && agree(later, newest);
+}
+
+Task<bool> AnswerCheck::vouches_alone(const Poll& poll) {
+  EtcdPeer& self = members_.back();
+  if (members_.size() > 1) {
+    const HttpAnswer list =
+        co_await self.etcd().post("/v3/cluster/member/list", "{}", tuning::kProxyIoTimeout);
+    if (object_in(list.body)["members"].size() != 1) co_return false;
   }
-  const HttpAnswer list =
-      co_await member.etcd().post("/v3/cluster/member/list", "{}", tuning::kProxyIoTimeout);
-  json voters = json::parse(list.body, nullptr, /*allow_exceptions=*/false);
-  co_return voters.is_object() && voters["members"].size() == 1;
+  if (poll.guard) {
+    std::string tested = co_await read(self, {*poll.guard}, revision_of(poll.own));
+    if (!co_await has_known_values(std::move(tested))) co_return false;
+  }
+  if (poll.swapped) known_.add_swapped(*poll.swapped);
+  co_return co_await has_known_values(poll.own);
+}
+
+Task<bool> AnswerCheck::has_known_values(std::string answer) {
+  json reply = object_in(answer);
+  if (reply.empty()) co_return false;
+  std::vector<ValueDigest> unknown;
+  for (const json& pair : reply["kvs"])
+    unknown.push_back(digest_in(pair, etcd_number_at(pair, "/mod_revision")));
+  const Time began = loop_.now();
+  for (Retry retry(loop_, tuning::kEtcdUnknownValueRetry);; co_await retry.wait()) {
+    std::erase_if(unknown, [this](ValueDigest value) { return known_.contains(value); });
+    if (unknown.empty() || retry.is_exhausted()) co_return unknown.empty();
+    if (loop_.now() - began >= tuning::kEtcdUnknownValueGrace) known_.needs_check = true;
+  }
 }
 
 }  // namespace tierswap

@@ -10,7 +10,9 @@
 #include "etcd/disk_copy.h"
 #include "etcd/pending_era.h"
 #include "etcd/space_alarm.h"
+#include "etcd/tuning.h"
 #include "io/linux/etcd_requests.h"
+#include "io/linux/listen_address.h"
 #include "registry/names.h"
 #include "registry/rights.h"
 
@@ -33,8 +35,13 @@ bool is_trusted(const std::string& caller) {
 }
 
 // The supervisor itself answers requests for the disk and the release, and takes revocations, so
-// those need a connection of their own.
+// those need a connection of their own. One that an operator's command opens with a read or a swap
+// is not relayed either, so that its answers are confirmed.
 bool is_relayed(const std::string& caller, const std::string& opening) {
+  const auto calls = [&](const char* method) {
+    return fmt::format("POST /v3/{} ", method).starts_with(opening);
+  };
+  if (caller == "admin" && (calls(EtcdRead::kMethod) || calls(EtcdSwap::kMethod))) return false;
   return is_trusted(caller) && !opening.starts_with(std::string("GET ") + kDiskPath) &&
          !opening.starts_with(std::string("GET ") + kReleasePath) &&
          !(std::string("POST ") + kRevocationsPath).starts_with(opening);
@@ -64,7 +71,8 @@ ProxyRules::Decision authorize_etcd_request(const std::string& cluster,
                             " and change its own records"};
 }
 
-Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& config) {
+Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& config,
+                                                   ScrubNotes& scrub) {
   auto opened = std::make_unique<AuthProxy>();
   opened->data_ = config.data;
   auto etcd = EtcdGateway::make(opened->loop_, config.etcd_options());
@@ -75,13 +83,17 @@ Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& confi
   auto own_etcd = EtcdGateway::make(opened->loop_, own_member);
   if (!own_etcd) return fail(own_etcd);
   opened->own_etcd_ = std::move(*own_etcd);
+  own_member.extra_patience = tuning::kRecordCountPatience;
+  auto patient_etcd = EtcdGateway::make(opened->loop_, own_member);
+  if (!patient_etcd) return fail(patient_etcd);
+  opened->patient_etcd_ = std::move(*patient_etcd);
   KeyUpdater& keys = opened->keys_.emplace(opened->loop_, *opened->etcd_, config.tls,
                                            "etcd/" + std::to_string(config.id));
-  auto authorize = [&keys, &quota = opened->quota_.emplace(opened->loop_, *opened->etcd_),
-                    &operator_key = opened->etcd_->operator_key(), cluster = config.cluster,
-                    &self = *opened, disk = config.data / kMemberFolder,
-                    reported = std::set<std::string>()](
-                       const ProxyRules::Request& request) mutable -> ProxyRules::Decision {
+  auto authorize =
+      [&keys, &scrub, &quota = opened->quota_.emplace(opened->loop_, *opened->patient_etcd_),
+       &operator_key = opened->etcd_->operator_key(), cluster = config.cluster, &self = *opened,
+       disk = config.data / kMemberFolder, reported = std::set<std::string>()](
+          const ProxyRules::Request& request) mutable -> ProxyRules::Decision {
     if (request.caller == "admin" && request.path == kRevocationsPath)
       return HttpAnswer{.status = kHttpOk, .body = keys.take_revocations(request.body)};
     if (request.path == kReleasePath) return HttpAnswer{.status = kHttpOk, .body = kRelease};
@@ -93,6 +105,9 @@ Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& confi
         return HttpAnswer{.status = kHttpUnavailable, .body = prepared.error().message};
       if (cause == EraCause::restore) return HttpAnswer{.status = kHttpOk};
     }
+    if (request.caller == "admin" && request.path.starts_with("/v3/")) return request.body;
+    if (is_trusted(request.caller) && request.path == kScrubPath)
+      return HttpAnswer{.status = kHttpOk, .body = scrub.may_stop ? kMayStop : ""};
     if (is_trusted(request.caller)) return serve_disk(disk, request.path);
     if (self.pending_era_->size() > 0)
       return HttpAnswer{.status = kHttpUnavailable, .body = "it has yet to begin a new era"};
@@ -108,7 +123,7 @@ Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& confi
   Result<std::vector<EtcdPeer>> others = EtcdPeer::connect(opened->loop_, config);
   if (!others) return fail(others);
   AnswerCheck& answers =
-      opened->answers_.emplace(opened->loop_, std::move(*self), std::move(*others));
+      opened->answers_.emplace(opened->loop_, scrub.values, std::move(*self), std::move(*others));
   auto proxy = HttpsProxy::open(opened->loop_, listen_address(config.etcd[config.id]), config.tls,
                                 {.authorize = authorize,
                                  .socket = kEtcdSocket,

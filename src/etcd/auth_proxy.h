@@ -12,6 +12,7 @@
 #include "etcd/https_proxy.h"
 #include "etcd/member_config.h"
 #include "etcd/record_quota.h"
+#include "etcd/scrub.h"
 
 namespace tierswap {
 
@@ -25,7 +26,7 @@ ProxyRules::Decision authorize_etcd_request(const std::string& cluster,
 // It runs on a thread of its own, so that no client waits while the supervisor syncs the log.
 class AuthProxy {
  public:
-  static Result<std::unique_ptr<AuthProxy>> open(const EtcdMemberConfig& config);
+  static Result<std::unique_ptr<AuthProxy>> open(const EtcdMemberConfig& config, ScrubNotes& scrub);
   ~AuthProxy() { loop_.stop(); }
 
  private:
@@ -37,6 +38,7 @@ class AuthProxy {
   std::unique_ptr<HttpsProxy> proxy_;
   std::unique_ptr<EtcdGateway> etcd_;
   std::optional<KeyUpdater> keys_;  // Keeps the member's keys current, for the proxy and for etcd.
+  std::unique_ptr<EtcdGateway> patient_etcd_;
   std::optional<RecordQuota> quota_;
   std::optional<AnswerCheck> answers_;
   std::unique_ptr<EtcdGateway> own_etcd_;  // Leads to this member alone.

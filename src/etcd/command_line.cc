@@ -1,13 +1,10 @@
 #include "etcd/command_line.h"
 
 #include <fmt/core.h>
-#include <sys/socket.h>
 #include <unistd.h>
 
-#include <boost/algorithm/string/case_conv.hpp>
-
-#include "base/address.h"
 #include "io/linux/fd.h"
+#include "io/linux/listen_address.h"
 
 namespace tierswap {
 namespace {
@@ -20,25 +17,7 @@ std::string member_list(const EtcdMemberConfig& config) {
   return list;
 }
 
-// The name is not looked up, because a machine's own often leads to a loopback address there.
-std::string listening_ip(std::string name) {
-  boost::to_lower(name);
-  if (name.ends_with('.')) name.pop_back();
-  if (name == "ip6-localhost" || name == "ip6-loopback" || name == "localhost6") return "[::1]";
-  if (name == "localhost" || name == "localhost.localdomain" || name == "localhost4" ||
-      name.ends_with(".localhost"))
-    return "127.0.0.1";
-  // A kernel may have been booted without IPv6.
-  return Fd(::socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0)) ? "[::]" : "0.0.0.0";
-}
-
 }  // namespace
-
-std::string listen_address(const std::string& address) {
-  const Address parsed = parse_address(address).value_or(Address{});
-  if (is_ip(parsed.host)) return address;
-  return fmt::format("{}:{}", listening_ip(parsed.host), parsed.port);
-}
 
 void set_etcd_environment(const EtcdMemberConfig& config) {
   std::vector<std::string> flags = etcd_command(config, false);

@@ -18,10 +18,6 @@ inline constexpr const char* kEtcdMetricsSocket = "metrics.sock:0";
 inline std::string socket_to_member(uint32_t id) { return "to-" + std::to_string(id) + ".sock:0"; }
 inline std::string peer_url(uint32_t id) { return "unix://" + socket_to_member(id); }
 
-// etcd can listen only on an IP address, so for a DNS name this returns the wildcard address of
-// both families. For "localhost" and its like it returns a loopback address.
-std::string listen_address(const std::string& address);
-
 // Removes the variables that would conflict with a member's own settings from this process.
 void set_etcd_environment(const EtcdMemberConfig& config);
 

@@ -123,6 +123,14 @@ uint64_t EtcdDatabase::digest_at(uint64_t wanted) const {
   return sum;
 }
 
+std::vector<ValueDigest> EtcdDatabase::value_digests() const {
+  std::vector<ValueDigest> values;
+  for (const auto& [made, is_deletion, pair] : changes) {
+    if (!is_deletion) values.push_back(ValueDigest::of(made, pair.key(), pair.value()));
+  }
+  return values;
+}
+
 uint64_t digest_of(const pb::EtcdKeyValue& pair) {
   const std::string numbers = fmt::format("{} {} {} {}", pair.create_revision(),
                                           pair.mod_revision(), pair.version(), pair.lease());

@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "etcd/etcd_store.pb.h"
+#include "etcd/known_values.h"
 
 namespace tierswap {
 
@@ -28,6 +29,7 @@ struct EtcdDatabase {
   // What a read of that revision would find. It must not be below `compacted`.
   Keys keys_at(uint64_t wanted) const;
   uint64_t digest_at(uint64_t wanted) const;
+  std::vector<ValueDigest> value_digests() const;  // Of every revision.
 
   std::vector<Change> changes;  // The oldest first.
   uint64_t revision = 1;        // The newest. etcd's first change makes revision 2.

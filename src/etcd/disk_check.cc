@@ -102,6 +102,7 @@ class DiskCheck {
                   .applied = database->applied,
                   .term = disk_.log.current_term};
     disk_.peer_urls = database->peer_urls;
+    disk_.values = database->value_digests();
     if (database->applied > disk_.log.end.index) {  // etcd would skip the next entries.
       disk_.reached.end.index = std::max(disk_.reached.end.index, database->applied);
       report(State::damaged, "the log lacks entries that the database has applied");

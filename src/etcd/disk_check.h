@@ -5,6 +5,7 @@
 #include <map>
 
 #include "etcd/database_seal.h"
+#include "etcd/known_values.h"
 #include "etcd/wal.h"
 
 namespace tierswap {
@@ -34,6 +35,7 @@ struct CheckedDisk {
   LogSummary log;
   DatabaseSeal seal;                          // A new one, for all that its database now holds.
   std::map<uint64_t, std::string> peer_urls;  // Of the members that it lists, by id.
+  std::vector<ValueDigest> values;            // All that its database holds.
   // The last seal and the log account for every key. They do not after a snapshot from the leader,
   // or a compaction beyond that seal.
   bool is_accounted_for = false;

@@ -22,6 +22,7 @@
 #include "etcd/relay.h"
 #include "etcd/tuning.h"
 #include "io/key_value.h"
+#include "io/linux/listen_address.h"
 #include "io/linux/tls_context.h"
 #include "io/linux/tuning.h"
 
@@ -130,14 +131,14 @@ awaitable<void> filter_requests(const ProxyState& state, std::string caller, Loa
     });
     if (state.keys->has_revoked_peer(client.native_handle())) co_return;
 
-    const ProxyRules::Request request{caller, parser.get().target(), parser.get().body()};
+    ProxyRules::Request request{caller, parser.get().target(), parser.get().body()};
     ProxyRules::Decision decision = state.rules.authorize(request);
     Response response;
     if (const auto* own = std::get_if<HttpAnswer>(&decision)) {
       response = {static_cast<http::status>(own->status), 11, own->body};
     } else {
-      response = co_await forward_request(server, request.path,
-                                          std::move(std::get<std::string>(decision)));
+      request.body = std::move(std::get<std::string>(decision));
+      response = co_await forward_request(server, request.path, request.body);
     }
     if (load) load->charge(std::ssize(response.body()) * tuning::kProxyAnswerByteCost);
     if (state.rules.confirms && !std::holds_alternative<HttpAnswer>(decision) &&
@@ -252,11 +253,8 @@ Result<std::unique_ptr<HttpsProxy>> HttpsProxy::open(LinuxLoop& loop, const std:
   });
   if (!keys) return fail(keys);
   try {
-    const tcp::endpoint endpoint(asio::ip::make_address(parsed->host), parsed->port);
-    tcp::acceptor acceptor(loop.context(), endpoint.protocol());
-    acceptor.set_option(tcp::acceptor::reuse_address(true));
-    if (endpoint.address().is_v6()) acceptor.set_option(asio::ip::v6_only(false));
-    acceptor.bind(endpoint);
+    tcp::acceptor acceptor =
+        bind_to(loop.context(), {asio::ip::make_address(parsed->host), parsed->port});
     acceptor.listen();
     return std::make_unique<BeastProxy>(
         std::make_shared<ProxyState>(std::move(acceptor), std::move(*keys), std::move(rules)));

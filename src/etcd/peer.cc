@@ -8,6 +8,7 @@
 #include "etcd/command_line.h"
 #include "etcd/tuning.h"
 #include "io/linux/etcd_requests.h"
+#include "io/linux/listen_address.h"
 
 namespace tierswap {
 namespace {

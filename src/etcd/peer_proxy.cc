@@ -8,6 +8,7 @@
 #include "etcd/command_line.h"
 #include "etcd/https_proxy.h"
 #include "etcd/peer_dialer.h"
+#include "io/linux/listen_address.h"
 
 namespace tierswap {
 namespace {

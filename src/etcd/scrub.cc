@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "etcd/database.h"
 #include "etcd/disk_check.h"
 #include "etcd/disk_copy.h"
 #include "etcd/page_cache.h"
@@ -16,16 +17,18 @@ using State = CheckedDisk::State;
 
 class DiskScrub {
  public:
-  DiskScrub(const EtcdMemberConfig& config, EtcdPeer& self, std::span<EtcdPeer> peers)
+  DiskScrub(const EtcdMemberConfig& config, ScrubNotes& notes, EtcdPeer& self,
+            std::span<EtcdPeer> peers)
       : member_(config.data / kMemberFolder),
         majority_(config.peers.size() / 2 + 1),
+        notes_(notes),
         self_(self),
         peers_(peers),
         seal_file_(::open((member_ / kSealFile).c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC)) {}
 
   Task<Error> run(Loop& loop) {
     for (Duration pause = tuning::kEtcdScrubRetryDelay;;) {
-      co_await loop.sleep(pause);
+      co_await rest(loop, pause);
       const Time began = loop.now();
       const Result<bool> is_settled = co_await check();
       if (!is_settled) co_return is_settled.error();
@@ -36,11 +39,23 @@ class DiskScrub {
   }
 
  private:
+  // A fault that has yet to repeat gets its full pause, in which a write that was under way ends.
+  // Two members that have each stayed for the other's sake do not ask at the same time again.
+  Task<> rest(Loop& loop, Duration pause) {
+    const Time end = loop.now() + (faults_in_a_row_ > 0 ? loop.jitter(pause) : pause);
+    if (faults_in_a_row_ > 0) co_await loop.sleep(tuning::kEtcdScrubRetryDelay);
+    while (loop.now() < end && !notes_.values.needs_check.exchange(false))
+      co_await loop.sleep(tuning::kEtcdScrubWakeInterval);
+  }
+
   // Returns whether it has come to a verdict.
   Task<Result<bool>> check() {
     const Result<Bytes> database = co_await fetch_database(self_);
     if (!database) co_return false;
     CheckedDisk disk = check_disk(member_, *database);
+    const bool has_good_database =
+        disk.state == State::whole || (disk.is_accounted_for && !disk.has_bad_database);
+    if (has_good_database) notes_.values.set_checked(std::move(disk.values));
     if (const Result<> stored = compare_drive_with_cache(member_);
         !stored && disk.state == State::whole) {
       disk.state = State::incomplete;
@@ -57,6 +72,9 @@ class DiskScrub {
     spdlog::error("this member's disk needs mending, but etcd cannot do without it: {}",
                   disk.problem);
     if (disk.is_accounted_for) co_return co_await compare_and_seal(disk);
+    // Nothing is left that could fault its newest values.
+    if (const Result<EtcdDatabase> parsed = EtcdDatabase::parse(*database))
+      notes_.values.set_checked(parsed->value_digests());
     co_return true;
   }
 
@@ -81,13 +99,28 @@ class DiskScrub {
   }
 
   // Whether the others have a quorum without this member, or can get one once it waits with them.
+  // Each says that it may stop before it asks who stays, so no two count on each other.
   Task<bool> can_be_spared() {
+    notes_.may_stop = true;
+    notes_.may_stop = co_await others_suffice();
+    co_return notes_.may_stop.load();
+  }
+
+  // Release 0.2.0 does not know this request, and never stops.
+  static Task<bool> stays(EtcdPeer& peer) {
+    if (!std::holds_alternative<RunningMember>(peer.state())) co_return false;
+    const HttpAnswer answer =
+        co_await peer.supervisor().get(kScrubPath, tuning::kEtcdMaxPeerTimeout);
+    co_return answer.status != 0 && answer.body != kMayStop;
+  }
+
+  Task<bool> others_suffice() {
     co_await EtcdPeer::ask_all(peers_, tuning::kEtcdMaxPeerTimeout);
     size_t running = 0;
     size_t waiting = 0;
     size_t lost_data = 0;
-    for (const EtcdPeer& peer : peers_) {
-      running += std::holds_alternative<RunningMember>(peer.state());
+    for (EtcdPeer& peer : peers_) {
+      running += co_await stays(peer);
       if (const auto* member = std::get_if<WaitingMember>(&peer.state())) {
         ++waiting;
         lost_data += member->may_have_had_any_entry();
@@ -106,6 +139,7 @@ class DiskScrub {
 
   std::filesystem::path member_;
   size_t majority_;
+  ScrubNotes& notes_;
   EtcdPeer& self_;
   std::span<EtcdPeer> peers_;
   Fd seal_file_;  // Opened once, so that a folder which is put in this one's place is not touched.
@@ -115,13 +149,13 @@ class DiskScrub {
 
 }  // namespace
 
-Error scrub_etcd_disk(const EtcdMemberConfig& config) {
+Error scrub_etcd_disk(const EtcdMemberConfig& config, ScrubNotes& notes) {
   LinuxLoop loop;
   Result<EtcdPeer> self = EtcdPeer::connect(loop, config, config.id);
   if (!self) return self.error();
   Result<std::vector<EtcdPeer>> peers = EtcdPeer::connect(loop, config);
   if (!peers) return peers.error();
-  return loop.run(DiskScrub(config, *self, *peers).run(loop));
+  return loop.run(DiskScrub(config, notes, *self, *peers).run(loop));
 }
 
 }  // namespace tierswap

@@ -30,8 +30,8 @@ Task<> wait_for_end(LinuxLoop& loop, const Fd& pipe) {
 }
 
 // Returns when etcd has exited, which closes the pipe.
-Result<> supervise(const EtcdMemberConfig& config, const Fd& pipe, Fd starting,
-                   const Fd& etcds_log) {
+Result<> supervise(const EtcdMemberConfig& config, const Fd& pipe, Fd starting, const Fd& etcds_log,
+                   ScrubNotes& notes) {
   const Result<pid_t> peer_proxy = start_peer_proxy(config, pipe, std::move(starting));
   if (!peer_proxy) return fail(peer_proxy);
   std::packaged_task<void()> pass_on([from = etcds_log.get()] { pass_on_log(from); });
@@ -39,10 +39,10 @@ Result<> supervise(const EtcdMemberConfig& config, const Fd& pipe, Fd starting,
   std::thread(std::move(pass_on)).detach();
   const Result<LockedMarker> locked = lock_marker(config);
   if (!locked) return fail(locked);
-  auto proxy = AuthProxy::open(config);
+  auto proxy = AuthProxy::open(config, notes);
   if (!proxy) return fail(proxy);
-  std::thread([&config] {
-    spdlog::error("stopping etcd: {}", scrub_etcd_disk(config).message);
+  std::thread([&config, &notes] {
+    spdlog::error("stopping etcd: {}", scrub_etcd_disk(config, notes).message);
     ::_exit(0);
   }).detach();
   WalFollower log(config.data / kMemberFolder);
@@ -125,7 +125,9 @@ Result<SupervisorPipes> start_supervisor(const EtcdMemberConfig& config) {
   etcds_stderr = Fd();
   std::signal(SIGINT, SIG_IGN);
   std::signal(SIGTERM, SIG_IGN);
-  const Result<> supervised = supervise(config, supervisors_end, std::move(starting), etcds_log);
+  ScrubNotes notes;  // The scrub's thread runs until the process ends.
+  const Result<> supervised =
+      supervise(config, supervisors_end, std::move(starting), etcds_log, notes);
   if (!supervised) spdlog::error("stopping etcd: {}", supervised.error().message);
   ::_exit(0);
 }

@@ -37,6 +37,8 @@ constexpr Duration kEtcdMaxScrubInterval = 60s;
 constexpr int kEtcdScrubRestFactor = 20;
 // The pause before the first check, and after one that has come to no verdict.
 constexpr Duration kEtcdScrubRetryDelay = 1s;
+// How often the pause looks whether an answer waits for a check; see known_values.h.
+constexpr Duration kEtcdScrubWakeInterval = 20ms;
 // A fault that moves may be a write that was under way, but not in this many checks in a row.
 constexpr int kEtcdScrubFaultsInARow = 10;
 // A start fails if no two in a row of so many reads of one file agree.
@@ -86,6 +88,11 @@ constexpr Duration kEtcdMaxRewritePause = 300s;
 
 // Once a member has confirmed no answer for this long, the next is asked. A node waits a second.
 constexpr Duration kEtcdConfirmationHedgeDelay = 100ms;
+// A read can overtake the answer to a swap, so an unknown value asks for a check only after this.
+constexpr Duration kEtcdUnknownValueGrace = 20ms;
+constexpr RetryPolicy kEtcdUnknownValueRetry{.delay = 1ms, .max_delay = 20ms, .timeout = 5s};
+// Of the swaps since the last check, so many are remembered. A read of another needs a check.
+constexpr size_t kEtcdMaxUncheckedSwaps = 100'000;
 // etcd answers reads in batches, with one of each node at most. Each beyond this costs a handshake.
 constexpr size_t kEtcdMaxIdleConfirmationConnections = 1024;
 
@@ -112,6 +119,8 @@ constexpr uint64_t kRecordOverheadBytes = 256;
 // host that is over its quota is counted again after the interval.
 constexpr uint64_t kRecordRecountBytes = 512 * kKiB;
 constexpr Duration kRecordRecountInterval = 30s;
+// A count that is given up must begin again, and that host adds nothing until one has ended.
+constexpr Duration kRecordCountPatience = 60s;
 
 // The last lines of an etcd that has exited say why. The next start waits for the supervisor, so
 // that gives a slow reader of the log only this long to take them.

@@ -27,15 +27,20 @@ class WorkerScope {
   void close() {
     for (int seen = *state_ |= kClosed; seen != kClosed; seen = *state_) state_->wait(seen);
   }
-  // False, with nothing done, if closing would have to wait.
+  // False if closing would have to wait. Later work for the workers then never begins, nor ends.
   bool try_close() {
+    is_closing_ = true;
     int seen = 0;
     return state_->compare_exchange_strong(seen, kClosed);
   }
-  Future<> offload(Callback work) { return loop_.offload(guarded(std::move(work))); }
+  Future<> offload(Callback work) {
+    return is_closing_ ? Promise<>().future() : loop_.offload(guarded(std::move(work)));
+  }
 
   // Any thread may call these three. They are as in Loop.
-  void post_to_worker(Callback work) { loop_.post_to_worker(guarded(std::move(work))); }
+  void post_to_worker(Callback work) {
+    if (!is_closing_) loop_.post_to_worker(guarded(std::move(work)));
+  }
   void post_to_loop(Callback work) { loop_.post_from_any_thread(guarded(std::move(work))); }
   void preemption_point(Callback rest) { loop_.preemption_point(guarded(std::move(rest))); }
 
@@ -43,6 +48,7 @@ class WorkerScope {
   static constexpr int kClosed = 1 << 30;
 
   Loop& loop_;
+  std::atomic<bool> is_closing_ = false;
   // How many callbacks are running, plus kClosed once no more may begin.
   std::shared_ptr<std::atomic<int>> state_ = std::make_shared<std::atomic<int>>(0);
 };

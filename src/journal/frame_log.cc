@@ -260,6 +260,14 @@ Task<bool> FrameLog::check_frames(LogPosition& position, uint64_t last_commit) c
   co_return true;
 }
 
+Task<bool> FrameLog::is_readable_at(LogPosition position) const {
+  for (const size_t copy : {0, 1}) {
+    const uint64_t offset = region_offset(position.extents, copy) + position.offset;
+    if (!co_await nvm_.read_uncached(offset, kSectorSize)) co_return false;
+  }
+  co_return true;
+}
+
 void FrameLog::accept(const Entry& entry) {
   for (const ExtentPair extents : entry.added) extend_to(extents);
   end_ = entry.end;

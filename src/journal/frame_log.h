@@ -79,6 +79,7 @@ class FrameLog {
   // Reads the next few frames from the device, up to the end of that commit, and moves `position`
   // past them. Returns whether both copies have them all.
   Task<bool> check_frames(LogPosition& position, uint64_t last_commit) const;
+  Task<bool> is_readable_at(LogPosition position) const;  // In both copies.
 
   // Adds the commit's frames and an end marker to `writes`, and the earlier frames of their first
   // block to `surroundings`. Fails if the disk has no extent left.

@@ -197,7 +197,7 @@ Task<> Journal::persist(std::vector<NvmWrite> writes, std::vector<Surroundings> 
   if (marks.size() < 2) {
     persisted = co_await machine_.nvm.persist(std::move(writes));
   } else {
-    written_bytes_ += kBlockSize;
+    written_bytes_ += 2 * kBlockSize;
     // The log takes the extents of the last two last.
     const std::array pair{marks[marks.size() - 2], marks.back()};
     persisted = co_await running_marks_.persist(std::move(writes), pair);

@@ -1,9 +1,10 @@
 // Finds out that a disk has been overwritten under its running journal, although later commits
 // bring the superblocks back. The journal owns it.
 //
-// Each write to the disk also numbers one of two start marks, in turn, and then the other is read
-// back. So whatever undoes a write undoes a number, which is read before it is written again. That
-// costs a block and a read each time, so it goes on only while somebody keeps asking.
+// Each write to the disk also numbers one of two pairs of start marks, in turn, and then the other
+// is read back. So whatever undoes a write undoes a number, which is read before it is written
+// again. Either mark of a pair will do, so that a bad block neither passes for a loss nor hides
+// one. That costs two blocks and a read each time, so it goes on only while somebody keeps asking.
 #pragma once
 
 #include <array>
@@ -25,13 +26,13 @@ class RunningMarks {
   Task<Result<>> persist(std::vector<NvmWrite> writes, std::array<NvmWrite, 2> marks);
 
  private:
-  Task<std::optional<bool>> is_on_disk(NvmWrite mark) const;  // Nothing if it cannot be read.
+  // Nothing if none can be read.
+  Task<std::optional<bool>> is_any_on_disk(std::vector<NvmWrite> marks) const;
 
   Loop& loop_;
   Nvm& nvm_;
   Time watch_until_ = Time::min();
-  std::array<uint64_t, 2> numbers_{};
-  size_t next_ = 0;  // The mark to number.
+  Time doubt_until_ = Time::min();  // After an unreadable pair, until each watcher has asked again.
   uint64_t begun_ = 0;
   uint64_t ended_ = 0;
   bool has_gone_back_ = false;

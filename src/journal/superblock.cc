@@ -173,6 +173,14 @@ Task<bool> answers_reads(Nvm& nvm) {
   co_return false;
 }
 
+Task<bool> has_every_superblock(Nvm& nvm) {
+  for (const uint64_t offset : offsets_on(nvm.size())) {
+    const Result<Bytes> sector = co_await nvm.read_uncached(offset, kSectorSize);
+    if (!sector || !decode(*sector)) co_return false;
+  }
+  co_return true;
+}
+
 Task<Result<>> check_still_there(Nvm& nvm, std::vector<NvmWrite> marks, uint64_t commits) {
   bool has_mark = marks.empty();
   for (const auto& [offset, mark] : marks)

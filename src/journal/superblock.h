@@ -23,6 +23,7 @@ Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superb
 
 // Whether any superblock can be read. It tells an offline device from one with a bad block.
 Task<bool> answers_reads(Nvm& nvm);
+Task<bool> has_every_superblock(Nvm& nvm);
 
 // Fails for a disk in use that no longer answers, or has been deleted or overwritten since the
 // start that left these marks. It must also have taken so many commits. Only that exposes a copy

@@ -5,6 +5,7 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <poll.h>
+#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -201,6 +202,7 @@ class Watcher {
 
   // If it dies before the last step, QEMU is killed rather than left stopped.
   void approve() const {
+    for (const Guard& guard : guards_) ::flock(guard.file.get(), LOCK_UN);
     ::fcntl(monitor_.get(), F_SETFL, 0);
     ::shutdown(monitor_.get(), SHUT_RDWR);  // A program that has started QEMU may have it open too.
     ::kill(qemu_, SIGCONT);
@@ -249,6 +251,7 @@ Result<int> watch_arrival(const std::vector<std::string>& sockets, bool is_paged
     const std::string path = attach::guard_path(socket);
     Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
     if (!file) return fail_errno("cannot open " + path);
+    if (const Result<> marked = attach::mark_arriving(file); !marked) return fail(marked);
     guards.push_back({socket, std::move(file)});
   }
 

@@ -65,6 +65,7 @@ Result<> prepare_environment(const QemuCommand& command, const std::string& gues
   set_variable(preload::kPluggableBytes, std::min(command.max_ram_bytes(), kMaxVmBytes));
   set_variable(preload::kSocket, vm.socket);
   set_variable(preload::kResidentBytes, vm.resident_bytes);
+  set_variable(preload::kDimmVm, vm.dimms.text());
   set_variable(preload::kBlocks, preload::format_blocks(command.memory_blocks()));
   set_variable(preload::kMinRamBytes, std::clamp(vm.resident_bytes, kPageSize, vm.size_bytes));
   return {};

@@ -29,7 +29,7 @@ Result<Request> receive_request(const Fd& socket) {
 void send_answer(const Fd& socket, const Result<Vm>& answer) {
   if (answer) {
     send(socket, {.size_bytes = answer->size_bytes, .limit_bytes = answer->resident_bytes},
-         answer->socket, answer->userfaultfd_device.get());
+         answer->socket + '\0' + answer->dimms.text(), answer->userfaultfd_device.get());
   } else {
     send(socket, {.code = std::to_underlying(answer.error().code)}, answer.error().message);
   }
@@ -39,7 +39,10 @@ Result<Vm> receive_answer(const Fd& socket) {
   Fd device;
   const Result<Message> message = receive(socket, &device);
   if (!message) return fail(message);
-  return Vm{message->text(), message->size_bytes, message->limit_bytes, std::move(device)};
+  Vm vm{message->text(), message->size_bytes, message->limit_bytes, std::move(device)};
+  std::string rest(message->padded_text.begin(), message->padded_text.end());
+  vm.dimms = DimmVm::parse(rest.erase(0, vm.socket.size() + 1));
+  return vm;
 }
 
 }  // namespace tierswap::launch

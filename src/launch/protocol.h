@@ -24,6 +24,7 @@ struct Vm {
   uint64_t resident_bytes = 0;
   // /dev/userfaultfd, if the daemon may open it. Whoever holds it needs no privilege to page RAM.
   Fd userfaultfd_device = Fd();
+  DimmVm dimms{};  // Only for a launcher that has named its `dimm_bytes`.
 };
 
 // None of these blocks. The receiving ones are for a socket that is readable.

@@ -217,6 +217,7 @@ pb::GuestStart QemuCommand::start() const {
   pb::GuestStart start;
   for (const size_t at : arguments_of("uuid")) start.set_uuid(words_[at]);
   start.set_resumes(is_incoming() || !arguments_of("loadvm").empty());
+  start.set_ram_bytes(ram_bytes());
   return start;
 }
 
@@ -246,8 +247,11 @@ std::set<std::string> QemuCommand::ram_backends() const {
 }
 
 std::vector<preload::Block> QemuCommand::memory_blocks() const {
+  return blocks_with(ram_backends());
+}
+
+std::vector<preload::Block> QemuCommand::blocks_with(const std::set<std::string>& ram) const {
   if (program_ == words_.size()) return {};
-  const std::set<std::string> ram = ram_backends();
   std::vector<preload::Block> blocks;
   for (Properties& object : options("object", "qom-type")) {
     if (!object["qom-type"].starts_with("memory-backend-")) continue;
@@ -264,6 +268,10 @@ std::vector<preload::Block> QemuCommand::memory_blocks() const {
 }
 
 uint64_t QemuCommand::ram_bytes() const { return preload::ram_bytes_of(memory_blocks()); }
+
+uint64_t QemuCommand::dimm_bytes() const {
+  return ram_bytes() - preload::ram_bytes_of(blocks_with(main_backends()));
+}
 
 uint64_t QemuCommand::max_ram_bytes() const {
   std::vector<std::string> sizes = values("m", "size", "maxmem");

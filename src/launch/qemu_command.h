@@ -47,6 +47,7 @@ class QemuCommand {
   // The blocks of memory that QEMU maps as it starts, in that order. Empty if it is not QEMU.
   std::vector<preload::Block> memory_blocks() const;
   uint64_t ram_bytes() const;
+  uint64_t dimm_bytes() const;     // The part of that which is DIMMs.
   uint64_t max_ram_bytes() const;  // Zero unless memory can be plugged in.
 
   // Fails if the guest has something that cannot be safe with paged RAM, and names it.
@@ -90,6 +91,7 @@ class QemuCommand {
   // DIMMs'. Any other is a device's, and is not paged.
   std::set<std::string> main_backends() const;
   std::set<std::string> ram_backends() const;
+  std::vector<preload::Block> blocks_with(const std::set<std::string>& ram) const;
 
   std::vector<std::string> words_;
   size_t program_;  // Where QEMU's own name is, or the number of words.

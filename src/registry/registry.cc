@@ -418,10 +418,17 @@ Task<Result<std::vector<pb::VmSpec>>> Registry::vms_of(OwnerId owner) {
   if (!index) co_return fail(index);
   std::vector<pb::VmSpec> owned;
   for (const auto& [key, id] : *index) {
-    auto vm = co_await find_vm(key.substr(prefix.size()));
+    const std::string name = key.substr(prefix.size());
+    auto vm = co_await find_vm(name);
     if (failed_with(vm, Code::not_found)) continue;
     if (!vm) co_return fail(vm);
-    if (OwnerId{vm->owner()} == owner) owned.push_back(std::move(*vm));
+    const bool is_own = OwnerId{vm->owner()} == owner;
+    // No host may change a record that names another owner, so only an operator can clear it.
+    if (!is_own && std::to_string(vm->id()) == id) {
+      std::ignore = etcd_.unusable_records.note<void>(
+          vm_key(name), fail(Code::corrupt, "etcd's key " + vm_key(name) + " is damaged"));
+    }
+    if (is_own) owned.push_back(std::move(*vm));
   }
   co_return owned;
 }

@@ -53,11 +53,11 @@ bool may_swap(std::string_view node, std::string_view key, const Value& before,
   }
 
   // Any host may take a free name. The swap fails unless `before` is what the key really holds.
-  const auto is_own = [&](const pb::VmSpec& vm) {
-    return vm.name() == rest && host_name(vm.owner()) == node;
-  };
+  // The name in that may be damaged.
+  const auto is_own = [&](const pb::VmSpec& vm) { return host_name(vm.owner()) == node; };
+  const auto is_right = [&](const pb::VmSpec& vm) { return is_own(vm) && vm.name() == rest; };
   return folder == "vms/" && is_absent_or<pb::VmSpec>(key, before, is_own) &&
-         is_absent_or<pb::VmSpec>(key, after, is_own);
+         is_absent_or<pb::VmSpec>(key, after, is_right);
 }
 
 bool restores_retirement(OperatorKey& operator_key, std::string_view key, const Value& before,

@@ -16,6 +16,7 @@
 #include <mutex>
 #include <set>
 
+#include "attach/launch_message.h"
 #include "attach/paged_memory.h"
 #include "attach/preload/plugged_ram.h"
 #include "attach/preload/qemu_objects.h"
@@ -67,7 +68,8 @@ Claims& claims() {
 }
 
 std::atomic<PagedMemory*> ram;
-std::atomic<uint64_t> room_bytes;  // After the RAM, for `plugged`.
+std::atomic<PagedMemory*> end_of_ram;  // It follows `ram`, if the RAM is in two VMs.
+std::atomic<uint64_t> range_bytes;     // Those, and then the room for `plugged`.
 std::atomic<PluggedRam*> plugged;
 std::atomic<bool> is_machine_made;
 std::atomic<bool> is_carved;  // Whether the RAM is several blocks, in a range of our own.
@@ -180,7 +182,11 @@ Result<> replace_file(Claims& all, int fd, int flags) {
 // A back end is mapped before any device is named for it. So it is paged if that could harm no
 // device, and check_device() decides later. virtio-mem reserves nothing for its block, most of
 // which may never be used.
-bool may_become_dimm(size_t bytes, int protection, int flags) {
+bool may_become_dimm(const Claims& all, size_t bytes, int protection, int flags) {
+  // With --preconfig, QEMU runs its main loop before it maps the last of its RAM.
+  if (all.claimed_bytes < all.total_bytes &&
+      std::ranges::count(all.expected, bytes, &Block::bytes) > 0)
+    return false;
   if (plugged == nullptr || !is_machine_made || ::gettid() != ::getpid() ||
       bytes < tuning::kMinPluggedBytes || protection != (PROT_READ | PROT_WRITE) ||
       (flags & MAP_NORESERVE) != 0) {
@@ -220,8 +226,20 @@ void* plug_in(Claims& all, size_t bytes) {
   return MAP_FAILED;
 }
 
+PagedMemory* attach_part(std::string socket, char* address, uint64_t bytes,
+                         uint64_t resident_bytes) {
+  auto memory = PagedMemory::attach({.socket = std::move(socket),
+                                     .bytes = bytes,
+                                     .resident_bytes = resident_bytes,
+                                     .kernel_faults = true,
+                                     .address = address,
+                                     .waits_for_daemon = true});
+  if (!memory) exit_with_error(memory.error().message);
+  return memory->release();
+}
+
 void attach(void* address, size_t first_block_bytes, uint64_t total_bytes) {
-  room_bytes = 2 * number_in(kPluggableBytes);  // Blocks leave gaps.
+  const uint64_t room_bytes = 2 * number_in(kPluggableBytes);  // Blocks leave gaps.
   if (first_block_bytes < total_bytes + room_bytes) {
     address =
         ::mmap(suggest_address(total_bytes, PROT_NONE), total_bytes + room_bytes + kGuardBytes,
@@ -229,22 +247,34 @@ void attach(void* address, size_t first_block_bytes, uint64_t total_bytes) {
     if (address == MAP_FAILED) exit_with_error("there are no addresses for it");
     is_carved = true;
   }
-  auto memory = PagedMemory::attach({.socket = text_in(kSocket),
-                                     .bytes = total_bytes,
-                                     .resident_bytes = number_in(kResidentBytes),
-                                     .kernel_faults = true,
-                                     .address = address,
-                                     .waits_for_daemon = true});
-  if (!memory) exit_with_error(memory.error().message);
-  ram = memory->release();
+  char* const first = static_cast<char*>(address);
+  const auto dimms = launch::DimmVm::parse(text_in(kDimmVm));
+  const uint64_t own_bytes = total_bytes - dimms.size_bytes;
+  PagedMemory* const own =
+      attach_part(text_in(kSocket), first, own_bytes, number_in(kResidentBytes));
+  if (dimms.size_bytes > 0)
+    end_of_ram =
+        attach_part(dimms.socket, first + own_bytes, dimms.size_bytes, dimms.resident_bytes);
+  range_bytes = total_bytes + room_bytes;
+  ram = own;
   if (room_bytes > 0) {
     plugged = new PluggedRam(  // NOLINT(*-owning-memory)
-        {std::to_address(ram.load()->bytes().end()), room_bytes.load()},
-        std::filesystem::path(text_in(kSocket)).parent_path(), text_in(kGuestName));
+        {first + total_bytes, room_bytes}, std::filesystem::path(text_in(kSocket)).parent_path(),
+        text_in(kGuestName), dimms.size_bytes > 0 ? 1 : 0);
   }
   if (const Result<> guarded = guard_ram(ram_bytes()); !guarded) {
     exit_with_error(guarded.error().message);
   }
+}
+
+bool free_in(PagedMemory& memory, const void* address, size_t bytes) {
+  const uint64_t offset = static_cast<const char*>(address) - memory.bytes().data();
+  const uint64_t size = memory.bytes().size();
+  if (offset % kPageSize != 0 || offset > size || bytes > size - offset) return false;
+  const PageRange pages{static_cast<PageNo>(offset / kPageSize),
+                        static_cast<uint32_t>(divide_up(bytes, kPageSize))};
+  memory.free(pages);
+  return true;
 }
 
 bool write_report(Report report) {
@@ -289,7 +319,7 @@ std::optional<void*> claim_ram(void* address, size_t bytes, int protection, int 
   Claims& all = claims();
   const std::scoped_lock lock(all.mutex);
   if (all.attaching) return std::nullopt;
-  if (may_become_dimm(bytes, protection, flags) && replace_file(all, fd, flags))
+  if (may_become_dimm(all, bytes, protection, flags) && replace_file(all, fd, flags))
     return plug_in(all, bytes);
   if (!is_block_of_ram(all, bytes, protection)) return std::nullopt;
   // Before attaching, which waits for as long as the daemon is away.
@@ -334,7 +364,7 @@ bool keep_mapped(const void* address, size_t bytes) {
 std::span<const char> ram_bytes() {
   const PagedMemory* memory = ram;
   if (memory == nullptr) return {};
-  return {memory->bytes().data(), memory->bytes().size() + room_bytes};
+  return {memory->bytes().data(), range_bytes.load()};
 }
 
 bool is_ram(const void* address) { return offset_in_ram(address) < ram_bytes().size(); }
@@ -342,14 +372,14 @@ bool is_ram(const void* address) { return offset_in_ram(address) < ram_bytes().s
 bool free_ram(const void* address, size_t bytes) {
   const std::shared_ptr<PagedMemory> block =
       plugged == nullptr ? nullptr : plugged.load()->block_at(address);
-  PagedMemory& memory = block ? *block : *ram;
-  const uint64_t offset = static_cast<const char*>(address) - memory.bytes().data();
-  const uint64_t size = memory.bytes().size();
-  if (offset % kPageSize != 0 || offset > size || bytes > size - offset) return false;
-  const PageRange pages{static_cast<PageNo>(offset / kPageSize),
-                        static_cast<uint32_t>(divide_up(bytes, kPageSize))};
-  memory.free(pages);
-  return true;
+  PagedMemory* const end = end_of_ram;
+  if (block || end == nullptr) return free_in(block ? *block : *ram, address, bytes);
+  const uint64_t offset = offset_in_ram(address);
+  const uint64_t border = offset_in_ram(end->bytes().data());
+  if (offset >= border) return free_in(*end, address, bytes);
+  const uint64_t before = std::min<uint64_t>(bytes, border - offset);
+  return (before == bytes || free_in(*end, end->bytes().data(), bytes - before)) &&
+         free_in(*ram, address, before);
 }
 
 bool stands_for_ram(int fd) {

@@ -5,6 +5,7 @@
 // which it does for nothing else. If the RAM is one block, it is paged where QEMU asked for it.
 // Otherwise the blocks are laid end to end in a range of our own, so that the daemon sees one
 // memory. That works because QEMU uses the address that mmap() returns, not the one it asked for.
+// The host may give the end of that range a second VM, and so a second PagedMemory.
 //
 // The RAM is never unmapped: other threads may touch it until the process's last instant.
 #pragma once

@@ -1,14 +1,45 @@
 #include "attach/preload/plugged_ram.h"
 
-#include <fmt/core.h>
 #include <poll.h>
 #include <sys/mman.h>
+
+#include <thread>
 
 #include "attach/launch_message.h"
 #include "attach/tuning.h"
 #include "base/limits.h"
 
 namespace tierswap::preload {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+Result<launch::Message> ask_once(const std::filesystem::path& sockets, const std::string& name,
+                                 size_t bytes, Duration patience) {
+  const Fd socket = launch::connect_to_launch_socket(sockets);
+  if (!socket)
+    return fail(Code::unreachable, fail_errno("cannot reach the host daemon").error().message);
+  launch::send(socket, {.size_bytes = bytes, .use = launch::Use::plugged_ram}, name);
+  pollfd answer{.fd = socket.get(), .events = POLLIN};
+  if (TEMP_FAILURE_RETRY(::poll(&answer, 1, static_cast<int>(patience / 1ms))) != 1)
+    return fail(Code::unreachable, "the host daemon or etcd does not answer");
+  return launch::receive(socket);
+}
+
+// The daemon may be reloading.
+Result<launch::Message> ask_host(const std::filesystem::path& sockets, const std::string& name,
+                                 size_t bytes) {
+  Duration left = tuning::kHotPlugTimeoutMs * 1ms;
+  for (const Time deadline = Clock::now() + left;;) {
+    const Result<launch::Message> vm = ask_once(sockets, name, bytes, left);
+    if (!failed_with(vm, Code::unreachable)) return vm;
+    std::this_thread::sleep_for(tuning::kGuestReconnectDelayMs * 1ms);
+    left = deadline - Clock::now();
+    if (left <= 0ms) return vm;
+  }
+}
+
+}  // namespace
 
 // A gap follows each block, since QEMU unmaps what it takes for the rest of its own reservation.
 char* PluggedRam::find_room(size_t bytes) {
@@ -28,14 +59,7 @@ char* PluggedRam::find_room(size_t bytes) {
 Result<void*> PluggedRam::plug(size_t bytes) {
   char* address = find_room(bytes);
   if (address == nullptr) return fail(Code::no_space, "it is more than the guest's maxmem allows");
-  const Fd socket = launch::connect_to_launch_socket(sockets_);
-  if (!socket) return fail_errno("cannot reach the host daemon");
-  launch::send(socket, {.size_bytes = bytes, .use = launch::Use::plugged_ram},
-               fmt::format("{}.mem{}", guest_, plugged_));
-  pollfd answer{.fd = socket.get(), .events = POLLIN};
-  if (TEMP_FAILURE_RETRY(::poll(&answer, 1, tuning::kHotPlugTimeoutMs)) != 1)
-    return fail(Code::unreachable, "the host daemon or etcd does not answer");
-  const Result<launch::Message> vm = launch::receive(socket);
+  const Result<launch::Message> vm = ask_host(sockets_, launch::dimm_name(guest_, plugged_), bytes);
   if (!vm) return fail(vm);
   auto block = PagedMemory::attach({.socket = vm->text(),
                                     .bytes = bytes,

@@ -13,10 +13,12 @@ namespace tierswap::preload {
 class PluggedRam {
  public:
   // The blocks will lie within `room`, which is reserved. `sockets` is the host's socket folder.
-  PluggedRam(std::span<char> room, std::filesystem::path sockets, std::string guest)
-      : room_(room), sockets_(std::move(sockets)), guest_(std::move(guest)) {}
+  // `plugged` counts the VMs that the guest has for DIMMs already.
+  PluggedRam(std::span<char> room, std::filesystem::path sockets, std::string guest,
+             uint32_t plugged)
+      : room_(room), sockets_(std::move(sockets)), guest_(std::move(guest)), plugged_(plugged) {}
 
-  // For one thread at a time. QEMU stands still meanwhile, so it does not wait for a daemon.
+  // For one thread at a time. QEMU stands still meanwhile, so it waits only seconds for a daemon.
   Result<void*> plug(size_t bytes);
   void unplug(const void* address);  // Does nothing unless a block begins there.
   std::shared_ptr<PagedMemory> block_at(const void* address);  // Or the last one before it.
@@ -27,7 +29,7 @@ class PluggedRam {
   const std::span<char> room_;
   const std::filesystem::path sockets_;
   const std::string guest_;
-  uint32_t plugged_ = 0;
+  uint32_t plugged_;
   std::mutex mutex_;  // For the rest.
   std::map<const void*, std::shared_ptr<PagedMemory>> blocks_;
 };

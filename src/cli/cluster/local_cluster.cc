@@ -21,6 +21,11 @@ namespace fs = std::filesystem;
 
 namespace {
 
+// `up` looks once a second, but one that is stopped, or of an earlier release, never does.
+constexpr Duration kReservationTimeout = 5s;
+
+fs::path lock_file(const fs::path& directory) { return directory / "run" / "lock"; }
+
 // A guest that waits for the next start holds a lock, and stops if that file is removed. A disk's
 // clients are only listed.
 bool is_in_use(const fs::path& folder) {
@@ -54,6 +59,7 @@ struct LocalCluster::Parts {
   std::vector<LocalNode> nodes{};
 
   Result<> lay_out(const ClusterPlan& plan);
+  Result<> reserve_ports(const LocalNode& node);
   Result<> start_nodes();
   Result<> wait_until_ready();
   Result<> publish() const;
@@ -78,13 +84,18 @@ Result<> LocalCluster::Parts::lay_out(const ClusterPlan& plan) {
   return make_private_folder(directory / "logs");
 }
 
+Result<> LocalCluster::Parts::reserve_ports(const LocalNode& node) {
+  for (const std::string& address : node.addresses) {
+    if (Result<> reclaimed = ports.reclaim(address); !reclaimed) return reclaimed;
+  }
+  if (!node.metrics.empty()) std::ignore = ports.reclaim(node.metrics);
+  return {};
+}
+
 Result<> LocalCluster::Parts::start_nodes() {
   kill_processes(nodes);  // Any that an earlier run left behind.
   for (const LocalNode& node : nodes) {
-    for (const std::string& address : node.addresses) {
-      if (Result<> reclaimed = ports.reclaim(address); !reclaimed) return reclaimed;
-    }
-    if (!node.metrics.empty()) std::ignore = ports.reclaim(node.metrics);
+    if (Result<> reserved = reserve_ports(node); !reserved) return reserved;
   }
   // Backwards, so that each node's dependencies get a head start.
   for (auto node = nodes.rbegin(); node != nodes.rend(); ++node) {
@@ -138,7 +149,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const fs::path& direct
                                                           const ClusterPlan& plan, Hooks hooks) {
   raise_file_limit();
   const fs::path home = (fs::absolute(directory) / "").lexically_normal().parent_path();
-  Result<Fd> lock = take_lock(home / "run" / "lock");
+  Result<Fd> lock = take_lock(lock_file(home));
   if (!lock) return fail(lock);
   std::error_code ignored;
   fs::remove(home / "cluster.json", ignored);
@@ -185,6 +196,19 @@ std::vector<std::string> LocalCluster::reap() {
     if (reap_process(node)) exited.push_back(node.name);
   }
   return exited;
+}
+
+void LocalCluster::reserve_added_ports() {
+  const Result<std::vector<LocalNode>> nodes = read_local_nodes(parts_->directory);
+  if (!nodes) return;
+  for (const LocalNode& node : *nodes) std::ignore = parts_->reserve_ports(node);
+}
+
+void LocalCluster::await_reservation(const fs::path& directory, const std::string& address) {
+  const Time deadline = std::chrono::steady_clock::now() + kReservationTimeout;
+  while (lock_holder(lock_file(directory)) != 0 && !is_reserved(address) &&
+         std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(20ms);
 }
 
 }  // namespace tierswap

@@ -59,6 +59,11 @@ class LocalCluster {
   // Notes the nodes that have exited since the last call, and returns their names.
   std::vector<std::string> reap();
 
+  // Reserves the ports of the nodes that were added to its folder since the start.
+  void reserve_added_ports();
+  // For the process that has added one: waits for that, if a cluster runs in that folder.
+  static void await_reservation(const std::filesystem::path& directory, const std::string& address);
+
  private:
   struct Parts;
   explicit LocalCluster(std::unique_ptr<Parts> parts);

@@ -35,17 +35,28 @@ Fd bind_to(uint16_t port, int reuse) {
 
 bool is_free(uint16_t port) { return static_cast<bool>(bind_to(port, false)); }
 
+sockaddr_un name_of_claim(uint16_t port) {
+  sockaddr_un name{.sun_family = AF_UNIX};
+  fmt::format_to(&name.sun_path[1], "tierswap-port-{}", port);
+  return name;
+}
+
 // A claim is an abstract Unix socket: like a port, it belongs to a network namespace and goes with
 // its process.
 Fd claim(uint16_t port) {
   Fd socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  sockaddr_un name{.sun_family = AF_UNIX};
-  fmt::format_to(&name.sun_path[1], "tierswap-port-{}", port);
+  const sockaddr_un name = name_of_claim(port);
   if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0) return Fd();
   return socket;
 }
 
 }  // namespace
+
+bool is_reserved(const std::string& address) {
+  const Fd socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const sockaddr_un name = name_of_claim(parse_address(address).value_or(Address{}).port);
+  return ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
+}
 
 std::string PortAllocator::pick(const std::string& ip) {
   auto candidates = non_ephemeral_ports();

@@ -10,6 +10,9 @@
 
 namespace tierswap {
 
+// Whether any process has reserved that address's port.
+bool is_reserved(const std::string& address);
+
 class PortAllocator {
  public:
   // A free address at this IP; empty if there is none.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "cli/cluster/init_options.h"
+#include "cli/cluster/local_cluster.h"
 #include "cli/cluster/local_layout.h"
 #include "registry/registry.h"
 
@@ -91,6 +92,7 @@ Result<> add(const Role& role, auto next_node, const Options& options) {
   if (Result<> written = draft->write(); !written) return written;
   if (role.name == kHostRole.name && admin->pool_nodes.empty())
     tell_etcd_of_new_host(*admin, node.id);
+  if (options.machine.empty()) LocalCluster::await_reservation(options.cluster, node.listen);
 
   const std::string file = folder.config_file(role, node.id);
   fmt::print("{}\n", file);

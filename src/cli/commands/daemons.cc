@@ -9,6 +9,7 @@
 #include "daemon/process.h"
 #include "etcd/cli/member_command.h"
 #include "host/daemon/host_daemon.h"
+#include "host/pager/pin_finder.h"
 #include "pool/daemon/pool_node_daemon.h"
 
 namespace tierswap {
@@ -22,6 +23,8 @@ const Command kDaemons([](CLI::App& program) {
       program, "host", "Serve the swap of this machine's VMs",
       [&program, take_over, replaces, detaches](const HostConfig& config) {
         if (Result<> forked = *detaches ? detach_once_ready() : Result<>(); !forked) return forked;
+        // The first check takes tens of milliseconds. At a reload, no guest waits for it here.
+        std::ignore = PinFinder::check_support();
         const CLI::Option* file = program.get_subcommand("host")->get_option("--config");
         return run_host(config, file->as<std::string>(), *take_over, *replaces);
       });

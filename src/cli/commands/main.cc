@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstring>
 
 #include "base/versions.h"
@@ -31,6 +32,7 @@ int run_in_lab(char** argv) {
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   tierswap::reserve_standard_streams();
+  std::signal(SIGCHLD, SIG_DFL);  // If it stayed ignored, no child could be waited for.
   CLI::App program("Swap for overcommitted VMs: spare DRAM, local NVM and a shared NVM pool.",
                    "tierswap");
   program.set_version_flag("--version", std::string("tierswap ") + tierswap::kRelease);

@@ -22,6 +22,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kProgramName = "tierswap";
 constexpr unsigned kSecondsToMapRam = 30;
 constexpr timespec kReportPollInterval{.tv_nsec = 10'000'000};
 
@@ -124,8 +125,11 @@ bool is_of_another_run(pid_t process) {
   std::string program;
   std::string verb;
   std::getline(std::getline(arguments, program, '\0'), verb, '\0');
+  std::string name;
+  std::getline(std::ifstream(folder / "comm"), name);
   std::error_code ignored;
-  const bool is_this_program = fs::path(program).filename() == "tierswap" ||
+  const bool is_this_program = name == kProgramName ||
+                               fs::path(program).filename() == kProgramName ||
                                fs::equivalent(folder / "exe", "/proc/self/exe", ignored);
   if (is_this_program && verb == "run") return true;
   const std::string prefix = std::string(preload::kRunner) + "=";
@@ -136,10 +140,10 @@ bool is_of_another_run(pid_t process) {
   return false;
 }
 
-// Kills these children, and then all others but the spared ones, generation by generation, as each
+// Kills these children, and then all others of this command, generation by generation, as each
 // becomes this process's child. Returns false if one of them may not be killed.
-bool kill_descendants(std::set<pid_t> children, std::set<pid_t> spared) {
-  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+bool kill_descendants(std::set<pid_t> children) {
+  std::set<pid_t> spared;
   bool has_killed_all = true;
   do {
     for (const pid_t child : std::exchange(children, {})) {
@@ -161,15 +165,53 @@ bool reap(pid_t child, int& status) {
   return false;
 }
 
+int exit_code_of(int status) {
+  return WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+}
+
+struct BlockedSignals {
+  sigset_t awaited;
+  sigset_t before;
+};
+
+BlockedSignals block_signals() {
+  BlockedSignals signals{};
+  for (const int number : {preload::kRamFoundSignal, SIGALRM, SIGCHLD, SIGTERM, SIGINT, SIGHUP})
+    ::sigaddset(&signals.awaited, number);
+  ::sigprocmask(SIG_BLOCK, &signals.awaited, &signals.before);
+  return signals;
+}
+
+// After a shell's `exec` there may be children already, such as another VM's guest. Their orphans
+// could not be told from the command's. So this then returns in a new process, and the first only
+// passes on signals and the exit code.
+Result<> leave_children_behind() {
+  if (own_children().empty()) return {};
+  const auto [awaited, before] = block_signals();
+  const pid_t child = ::fork();
+  if (child < 0) return fail_errno("cannot start a process");
+  if (child == 0) {
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    ::sigprocmask(SIG_SETMASK, &before, nullptr);
+    return {};
+  }
+  int status = 0;
+  for (int number = 0; number != SIGCHLD || !reap(child, status);) {
+    ::sigwait(&awaited, &number);
+    if (number != SIGCHLD) ::kill(child, number);
+  }
+  throw CLI::RuntimeError(exit_code_of(status));
+}
+
 // A wrapper such as `setsid -f` succeeds before its QEMU has begun. So this waits for as long as a
 // process that the command has left behind may yet report. Returns the signal that ends the wait,
 // which is kRamFoundSignal for any report, or zero if no such process is left.
-int await_orphans(ReportPipe& pipe, const sigset_t& awaited, bool adopts) {
+int await_orphans(ReportPipe& pipe, const sigset_t& awaited) {
   for (;;) {
     int ignored = 0;
     reap(/*child=*/0, ignored);
     const bool may_report =
-        pipe.has_writer() || (adopts && !std::ranges::all_of(own_children(), is_of_another_run));
+        pipe.has_writer() || !std::ranges::all_of(own_children(), is_of_another_run);
     const int number = ::sigtimedwait(&awaited, nullptr, &kReportPollInterval);
     if (pipe.has_report()) return preload::kRamFoundSignal;
     if (number == SIGALRM && pipe.is_patient()) continue;
@@ -188,17 +230,8 @@ struct Outcome {
 // A command that does not map the RAM in time is killed, so that it does not run unpaged.
 Result<Outcome> supervise(const std::vector<std::string>& command, ReportPipe& pipe,
                           const std::optional<std::string>& arrival) {
-  sigset_t awaited;
-  sigset_t before;
-  ::sigemptyset(&awaited);
-  for (const int number : {preload::kRamFoundSignal, SIGALRM, SIGCHLD, SIGTERM, SIGINT, SIGHUP}) {
-    ::sigaddset(&awaited, number);
-  }
-  ::sigprocmask(SIG_BLOCK, &awaited, &before);
-  // After a shell's `exec` there may be children already, such as another VM's guest. Only without
-  // them is every orphan the command's, like a QEMU that daemonizes.
-  const bool adopts = own_children().empty() && ::getpid() != 1;
-  if (adopts) ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  const auto [awaited, before] = block_signals();
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);  // Of a QEMU that daemonizes.
   const pid_t child = ::fork();
   if (child < 0) return fail_errno("cannot start a process for " + command[0]);
   if (child == 0) run_as_child(command, arrival, before);
@@ -211,11 +244,8 @@ Result<Outcome> supervise(const std::vector<std::string>& command, ReportPipe& p
   for (int number = 0; number != SIGCHLD || !reap(child, status);) {
     ::sigwait(&awaited, &number);  // The lowest comes first, so the report precedes SIGCHLD.
     mapped_ram |= number == preload::kRamFoundSignal || pipe.has_report();
-    if (number == SIGALRM && !mapped_ram && !pipe.is_patient()) {
-      std::set<pid_t> spared = adopts ? std::set<pid_t>() : own_children();
-      spared.erase(child);
-      return Outcome{.timed_out = true, .has_ended = kill_descendants({child}, spared)};
-    }
+    if (number == SIGALRM && !mapped_ram && !pipe.is_patient())
+      return Outcome{.timed_out = true, .has_ended = kill_descendants({child})};
     if (number == SIGTERM || number == SIGINT || number == SIGHUP) {
       is_interrupted = true;
       ::kill(child, number);
@@ -224,12 +254,14 @@ Result<Outcome> supervise(const std::vector<std::string>& command, ReportPipe& p
   mapped_ram |= pipe.has_report();
   // A QEMU that daemonizes returns only once it has mapped its RAM.
   if (!mapped_ram && status == 0 && !is_interrupted && !daemonizes(command))
-    mapped_ram = await_orphans(pipe, awaited, adopts) == preload::kRamFoundSignal;
-  const bool has_ended = mapped_ram || !adopts || kill_descendants({}, {});
+    mapped_ram = await_orphans(pipe, awaited) == preload::kRamFoundSignal;
+  const bool has_ended = mapped_ram || kill_descendants({});
   return Outcome{.mapped_ram = mapped_ram, .has_ended = has_ended, .status = status};
 }
 
 Result<> run(const Options& options) {
+  ::prctl(PR_SET_NAME, kProgramName);  // For is_of_another_run(), whatever this file is called.
+  if (const Result<> alone = leave_children_behind(); !alone) return alone;
   launch::QemuCommand command(options.command);
   if (const Result<> safe = command.check_pageable(); !safe) return safe;
   const Result<std::vector<fs::path>> folders = socket_folders(options);
@@ -252,9 +284,7 @@ Result<> run(const Options& options) {
   const Result<Outcome> outcome = supervise(command.words(), *pipe, arrival);
   if (!outcome) return fail(outcome);
   const auto [mapped_ram, timed_out, has_ended, status] = *outcome;
-  if (mapped_ram) {
-    throw CLI::RuntimeError(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
-  }
+  if (mapped_ram) throw CLI::RuntimeError(exit_code_of(status));
   const std::string& program = options.command[0];
   if (!has_ended) {
     return fail(Code::invalid,
@@ -302,7 +332,7 @@ const Command kRun([](CLI::App& program) {
       ->envname(launch::kSocketFolderVariable)
       ->default_str(launch::kDefaultSocketFolder);
   add_memory_option(command, "--resident", options->resident_bytes,
-                    "The host memory that it can always claim. It may lend some, or borrow more")
+                    "The host memory that it is entitled to. It may lend some, or borrow more")
       ->required();
   command
       .add_option("--from", options->source,

@@ -10,16 +10,24 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = 200ms;
-// The order is repeated when no page has come back for this long, since a new daemon does not know
-// of it. The command fails once that has happened so many times in a row.
+// The order is repeated when no page has come back for this long, since a daemon of 0.2.0 forgets
+// it at a restart. The command fails once that has happened so many times in a row.
 constexpr Duration kPatience = 5s;
 constexpr int kMaxOrders = 6;
 
-std::optional<pb::VmStatus> vm_in(const pb::HostStatus& host, uint64_t id) {
-  for (const pb::VmStatus& vm : host.shard().vms()) {
+// Nothing if the host does not say. A VM that has been removed is not in use.
+std::optional<pb::VmStatus> look_at(Admin& admin, uint32_t host, uint64_t id) {
+  const Result<pb::HostStatus> now = admin.status_of(host);
+  if (!now || !now->shard().serving()) return std::nullopt;
+  for (const pb::VmStatus& vm : now->shard().vms()) {
     if (vm.spec().id() == id) return vm;
   }
-  return std::nullopt;
+  return pb::VmStatus();
+}
+
+// A guest that is stopped leaves its VM only once it runs again.
+bool is_unpaged(const std::optional<pb::VmStatus>& vm) {
+  return vm && (!vm->in_use() || vm->memory().is_released());
 }
 
 }  // namespace
@@ -37,20 +45,29 @@ Result<> unpage_vm(Admin& admin, const std::string& name, uint64_t id) {
   uint64_t most_held = 0;
   Time repeat_at = Clock::now() + kPatience;
   for (int orders = 1; orders <= kMaxOrders; std::this_thread::sleep_for(kPollInterval)) {
-    const Result<pb::HostStatus> now = admin.status_of(*host);
-    if (now && now->shard().serving()) {
-      const std::optional<pb::VmStatus> vm = vm_in(*now, spec->id());
-      if (!vm || !vm->in_use()) return {};
-      if (vm->memory().held_bytes() > most_held) {
-        most_held = vm->memory().held_bytes();
-        repeat_at = Clock::now() + kPatience;
-        orders = 1;
-      }
+    const std::optional<pb::VmStatus> vm = look_at(admin, *host, spec->id());
+    if (vm && !vm->in_use()) return {};
+    if (vm && vm->memory().held_bytes() > most_held) {
+      most_held = vm->memory().held_bytes();
+      repeat_at = Clock::now() + kPatience;
+      orders = 1;
     }
     if (Clock::now() < repeat_at) continue;
+    if (is_unpaged(vm)) return {};
     std::ignore = admin.set_vm(order);
     repeat_at = Clock::now() + kPatience;
     ++orders;
+  }
+  order.set_unpage(false);
+  const Result<uint32_t> called_off = admin.set_vm(order);
+  if (is_unpaged(look_at(admin, *host, spec->id()))) return {};
+  if (!called_off) {
+    return fail(
+        Code::unreachable,
+        fmt::format("{} is not known to have all of its pages back, and the order could not "
+                    "be called off ({}). So it keeps its whole RAM reserved until they are "
+                    "back, or until `tierswap vm set --resident`; see `tierswap status`",
+                    name, called_off.error().message));
   }
   return fail(Code::unreachable,
               fmt::format("some pages of {} do not come back, so it is still paged; see `tierswap "

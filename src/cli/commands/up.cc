@@ -68,6 +68,7 @@ Result<> up(const Options& options) {
              "  tierswap status --cluster {0}\n",
              options.directory);
   while (!signals.asked_to_stop(1)) {
+    (*cluster)->reserve_added_ports();
     for (const std::string& name : (*cluster)->reap()) {
       fmt::print(stderr, "{} has exited; see {}\n", name, (*cluster)->find(name)->log.string());
     }

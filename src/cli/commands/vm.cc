@@ -187,6 +187,7 @@ Result<> show(Admin& admin, const Options& options) {
                 fmt::format("{} is on {}, which does not serve; see `tierswap status`", name,
                             host_name(vm->host)));
   }
+  if (Result<> is_alone = admin.check_no_silent_namesake(view, name); !is_alone) return is_alone;
   if (!options.qemu && !options.libvirt) return describe(admin, *vm, options.json);
   (options.qemu ? print_qemu_options : print_libvirt_devices)(vm->status);
   return {};
@@ -247,10 +248,9 @@ const Command kVm([](CLI::App& program) {
         return rate;
       })
       ->each([options](const std::string&) { options->sets_swap_rate = true; });
-  add_memory_option(
-      setting, "--resident", options->resident_bytes,
-      "The host memory that its paged guest can always claim. This and the next three "
-      "last as long as the guest")
+  add_memory_option(setting, "--resident", options->resident_bytes,
+                    "The host memory that its paged guest is entitled to. This and the next three "
+                    "last as long as the guest")
       ->check(not_zero);
   add_memory_option(setting, "--min", options->minimum_bytes, "The host memory that it never lends")
       ->check(not_zero);

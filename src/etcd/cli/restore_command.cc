@@ -32,7 +32,8 @@ void define_etcd_restore(CLI::App& program) {
   etcd.require_subcommand(1);
   CLI::App& announce = add_command(
       etcd, "announce-restore",
-      "Say that an external etcd was restored or emptied, before the nodes reach it again",
+      "Say that etcd has gone back: before the nodes reach a restored or emptied external one, or "
+      "at once if supervised members were started on old disks",
       kExample);
   const auto cluster = std::make_shared<std::string>();
   add_cluster_option(announce, *cluster);

@@ -1,158 +1,78 @@
 #include "host/daemon/guest_settings.h"
 
-#include <spdlog/spdlog.h>
-
+#include "host/daemon/earlier_guests.h"
 #include "host/daemon/tuning.h"
-#include "host/pager/pager.h"
+#include "host/pager/guest_terms.h"
 
 namespace tierswap {
-namespace {
 
-pb::VmLimits changes_between(const pb::VmLimits& before, pb::VmLimits now) {
-  if (now.quota_bytes() == before.quota_bytes()) now.clear_quota_bytes();
-  if (now.resident_bytes() == before.resident_bytes()) now.clear_resident_bytes();
-  if (now.minimum_bytes() == before.minimum_bytes()) now.clear_minimum_bytes();
-  if (now.maximum_bytes() == before.maximum_bytes()) now.clear_maximum_bytes();
-  if (now.weight() == before.weight()) now.clear_weight();
-  if (now.swap_rate_bytes() == before.swap_rate_bytes()) now.clear_swap_rate_bytes();
-  return now;
-}
-
-Result<pb::VmLimits> completed(pb::VmLimits limits, uint64_t ram_bytes, double overcommit) {
-  const auto share = static_cast<uint64_t>(static_cast<double>(ram_bytes) / overcommit);
-  const uint64_t most = limits.maximum_bytes() > 0 ? limits.maximum_bytes() : ram_bytes;
-  if (limits.resident_bytes() == 0)
-    limits.set_resident_bytes(std::max(std::min(share, most), limits.minimum_bytes()));
-  limits.set_resident_bytes(limits.resident_bytes() / kPageSize * kPageSize);
-
-  const auto pages = static_cast<uint32_t>(divide_up(ram_bytes, kPageSize));
-  const Result<ResidentLimits> checked = changed_limits({}, limits, pages);
-  if (!checked) return fail(checked);
-  pb::VmSpec vm;
-  vm.set_size_bytes(ram_bytes);
-  vm.set_quota_bytes(limits.quota_bytes());
-  if (limits.quota_bytes() == 0 || !Pager::admit(vm, pages, checked->entitlement)) {
-    limits.set_quota_bytes((pages - checked->entitlement) * kPageSize +
-                           round_up(ram_bytes / tuning::kTransientSpareQuotaDivisor, kPageSize));
+// Nothing tells a DIMM that was unplugged from one that ended with its guest, except that it ended
+// earlier.
+GuestParts with_dimms(const GuestRecords& records, pb::GuestRecord main, uint64_t ram_bytes) {
+  std::multimap<int64_t, std::pair<std::string, pb::GuestRecord>, std::greater<>> latest_first;
+  for (const auto& [name, vm_id] : std::map(main.dimms().begin(), main.dimms().end())) {
+    std::optional<pb::GuestRecord> dimm = records.read(name);
+    if (dimm && dimm->vm_id() != vm_id) dimm = records.read_last_run(name);
+    if (!dimm || dimm->vm_id() != vm_id) continue;
+    latest_first.insert({dimm->removed_at() == 0 ? INT64_MAX : dimm->removed_at(), {name, *dimm}});
   }
-  limits.set_quota_bytes(std::min(limits.quota_bytes(), ram_bytes));
-  return limits;
-}
-
-// Only a zero that the domain names lifts a rate, which may be the operator's.
-bool lacks_rate(const pb::VmSpec& vm, const pb::GuestRecord& guest) {
-  const uint64_t rate = guest.limits().swap_rate_bytes();
-  return (rate != 0 || guest.start().limits().has_swap_rate_bytes()) &&
-         rate != vm.swap_rate_bytes();
-}
-
-bool concerns_pager(const pb::VmLimits& limits) {
-  return limits.minimum_bytes() > 0 || limits.maximum_bytes() > 0 || limits.weight() > 0;
-}
-
-}  // namespace
-
-void scale_to(uint64_t ram_bytes, pb::GuestRecord& record) {
-  if (record.ram_bytes() == 0 || record.ram_bytes() == ram_bytes) return;
-  const double factor = static_cast<double>(ram_bytes) / static_cast<double>(record.ram_bytes());
-  const auto scaled = [factor](uint64_t bytes) {
-    return round_up(static_cast<uint64_t>(static_cast<double>(bytes) * factor), kPageSize);
-  };
-  pb::VmLimits& limits = *record.mutable_limits();
-  limits.set_quota_bytes(scaled(limits.quota_bytes()));
-  limits.set_resident_bytes(scaled(limits.resident_bytes()));
-  limits.set_minimum_bytes(scaled(limits.minimum_bytes()));
-  limits.set_maximum_bytes(scaled(limits.maximum_bytes()));
-}
-
-pb::VmLimits limits_for_disk(const pb::GuestStart& start,
-                             const std::optional<pb::GuestRecord>& former) {
-  if (!former) return start.limits();
-  pb::VmLimits limits = former->limits();
-  limits.MergeFrom(changes_between(former->start().limits(), start.limits()));
-  return limits;
-}
-
-Result<pb::VmLimits> limits_for_ram(const pb::GuestStart& start,
-                                    const std::optional<pb::GuestRecord>& former,
-                                    uint64_t ram_bytes, double overcommit) {
-  const Result<pb::VmLimits> kept =
-      completed(limits_for_disk(start, former), ram_bytes, overcommit);
-  return kept ? kept : completed(start.limits(), ram_bytes, overcommit);
+  uint64_t bytes = main.ram_bytes();
+  GuestParts parts{std::move(main)};
+  for (const auto& [end, dimm] : latest_first) {
+    if (bytes + dimm.second.ram_bytes() > ram_bytes) continue;
+    bytes += dimm.second.ram_bytes();
+    parts.dimms.insert(dimm);
+  }
+  return parts;
 }
 
 GuestSettings::GuestSettings(Loop& loop, const HostConfig& config, HostControl& control)
-    : loop_(loop), records_(config.socket_folder()), control_(control), started_(loop) {
-  tasks_.spawn(apply_loop());
+    : loop_(loop), records_(config.socket_folder()), control_(control) {
+  tasks_.spawn(record_earlier_guests(loop, config, control));
+  tasks_.spawn(sweep_loop());
 }
 
-std::optional<pb::GuestRecord> GuestSettings::recall(const std::string& guest,
-                                                     const std::string& uuid) const {
-  std::optional<pb::GuestRecord> record = records_.read(guest);
-  return record && record->start().uuid() == uuid ? record : std::nullopt;
-}
-
-Task<Result<>> GuestSettings::apply(pb::VmSpec vm, pb::GuestStart start, pb::VmLimits limits,
-                                    uint64_t ram_bytes) {
-  pb::GuestRecord record;
-  *record.mutable_start() = start;
-  *record.mutable_limits() = limits;
-  record.set_ram_bytes(ram_bytes);
-  record.set_is_pending(concerns_pager(limits));
-  if (lacks_rate(vm, record)) {
-    pb::Request request;
-    request.mutable_set_vm()->set_name(vm.name());
-    request.mutable_set_vm()->set_swap_rate_bytes(limits.swap_rate_bytes());
-    const Result<pb::Reply> set = co_await control_.change(std::move(request));
-    // A rate needs etcd, and a start must not.
-    if (!set && !failed_with(set, Code::unreachable)) co_return fail(set);
-    if (!set) record.set_is_pending(true);
+// Without a UUID, only its VM shows who a guest is.
+std::optional<GuestParts> GuestSettings::recall(const std::string& guest,
+                                                const pb::GuestStart& start, const pb::VmSpec& own,
+                                                uint64_t ram_bytes) const {
+  std::optional<pb::GuestRecord> record = records_.read_last_run(guest);
+  if (!record || record->start().uuid() != start.uuid()) return std::nullopt;
+  const bool had_this_vm = own.id() != 0 && is_record_of(own, *record);
+  if (start.uuid().empty() && (!had_this_vm || !start.source().empty())) return std::nullopt;
+  if (had_this_vm) {
+    record->set_vm_id(own.id());
+    record->mutable_limits()->MergeFrom(limits_in(own));
   }
-  may_have_pending_ |= record.is_pending();
-  if (record.is_pending()) started_.notify();
-  co_return records_.write(vm.name(), record);
+  return with_dimms(records_, std::move(*record), ram_bytes);
 }
 
-Task<> GuestSettings::apply_loop() {
-  for (Time next_sweep = Time::min();;) {
-    co_await loop_.sleep(tuning::kPendingLimitsPollInterval);
-    may_have_pending_ = false;
+Task<Result<>> GuestSettings::apply(pb::VmStatus vm, pb::GuestRecord record, pb::GuestTerms terms) {
+  const pb::VmSpec& spec = vm.spec();
+  keep_rate_of(spec, record);
+  if (const uint64_t rate = record.limits().swap_rate_bytes(); rate != spec.swap_rate_bytes()) {
+    if (const Result<> set = co_await control_.set_rate_at_start(spec, rate); !set) co_return set;
+  }
+  record.set_vm_id(spec.id());
+  if (const Result<> written = records_.write_at_start(spec.name(), record); !written)
+    co_return written;
+  control_.recent_guests().note_start(guest_name_of(spec.name()));
+  *terms.mutable_limits() = record.limits();
+  co_return record.ram_bytes() > 0 ? leave_terms(vm.sockets().memory(), terms) : Result<>();
+}
+
+Result<> GuestSettings::note_dimm(const std::string& guest, const pb::VmSpec& dimm) const {
+  return records_.update(guest, std::bind_front(list_dimm, dimm));
+}
+
+Task<> GuestSettings::sweep_loop() {
+  for (;;) {
+    co_await loop_.sleep(tuning::kGuestRecordSweepInterval);
     const pb::HostStatus now = co_await control_.status();
-    if (!now.shard().serving()) continue;
-    std::set<std::string> names;
-    for (const pb::VmStatus& vm : now.shard().vms()) {
-      names.insert(vm.spec().name());
-      if (!co_await try_apply(vm)) may_have_pending_ = true;
-    }
-    if (loop_.now() >= next_sweep) {
-      records_.sweep(names);
-      next_sweep = loop_.now() + tuning::kGuestRecordSweepInterval;
-    }
-    if (!may_have_pending_) co_await started_.wait(next_sweep);
+    std::set<std::string> in_use = control_.recent_guests().running();
+    for (const pb::VmStatus& vm : now.shard().vms()) in_use.insert(vm.spec().name());
+    if (now.shard().serving()) records_.sweep(in_use);
   }
-}
-
-// Returns false if it must be tried again.
-Task<bool> GuestSettings::try_apply(pb::VmStatus vm) {
-  const std::string& name = vm.spec().name();
-  std::optional<pb::GuestRecord> record = records_.read(name);
-  if (!record || !record->is_pending()) co_return true;
-  if (vm.resident_limit_bytes() == 0 && concerns_pager(record->limits())) co_return false;
-  pb::Request request;
-  pb::VmLimits& limits = *request.mutable_set_vm();
-  limits.set_name(name);
-  limits.set_id(vm.spec().id());
-  limits.set_minimum_bytes(record->limits().minimum_bytes());
-  limits.set_maximum_bytes(record->limits().maximum_bytes());
-  limits.set_weight(record->limits().weight());
-  if (lacks_rate(vm.spec(), *record))
-    limits.set_swap_rate_bytes(record->limits().swap_rate_bytes());
-  const Result<pb::Reply> set = co_await control_.change(std::move(request));
-  if (failed_with(set, Code::unreachable) || failed_with(set, Code::conflict)) co_return false;
-  if (!set) spdlog::error("VM {} lacks its guest's limits: {}", name, set.error().message);
-  record = records_.read(name);
-  if (record) record->set_is_pending(false);
-  co_return !record || records_.write(name, *record);
 }
 
 }  // namespace tierswap

@@ -4,6 +4,7 @@
 
 #include "base/deferred.h"
 #include "format/digest.h"
+#include "host/daemon/guest_settings.h"
 #include "host/daemon/tuning.h"
 #include "rpc/server.h"
 
@@ -15,6 +16,32 @@ Bytes proof_of(const std::string& uuid, const std::string& speaker) {
   return {digest.begin(), digest.end()};
 }
 
+// The guests that run here, with the quotas and rates that their VMs have now. One that has been
+// unpaged may have no VM.
+std::map<std::string, pb::GuestRecord> running_guests(const GuestRecords& records,
+                                                      const pb::HostStatus& host,
+                                                      RecentGuests& recent) {
+  std::map<std::string, pb::GuestRecord> guests;
+  for (const std::string& name : recent.running()) {
+    if (const std::optional<pb::GuestRecord> record = records.read(name)) guests[name] = *record;
+  }
+  for (const pb::VmStatus& vm : host.shard().vms()) {
+    std::optional<pb::GuestRecord> record = records.read(vm.spec().name());
+    if (!vm.in_use() || !record || !is_record_of(vm.spec(), *record)) continue;
+    record->mutable_limits()->MergeFrom(limits_in(vm.spec()));
+    guests[guest_name_of(vm.spec().name())] = std::move(*record);
+  }
+  return guests;
+}
+
+bool is_sought(const std::string& name, const pb::GuestRecord& record,
+               const pb::HandoverRequest& request, const std::string& caller) {
+  const std::string& uuid = record.start().uuid();
+  const bool matches = request.vm().empty() ? !uuid.empty() && record.ram_bytes() > 0
+                                            : name == guest_name_of(request.vm());
+  return matches && request.proof() == proof_of(uuid, caller);
+}
+
 }  // namespace
 
 Task<pb::Reply> hand_over(const HostConfig& config, HostControl& control, ShardThread& shard,
@@ -22,18 +49,25 @@ Task<pb::Reply> hand_over(const HostConfig& config, HostControl& control, ShardT
   const pb::HostStatus now = co_await control.status();
   if (const Result<> serving = control.check_serving(now); !serving)
     co_return error_reply(serving.error());
-  for (const pb::VmStatus& vm : now.shard().vms()) {
-    if (vm.spec().name() != request.vm() || !vm.in_use()) continue;
-    std::optional<pb::GuestRecord> record = GuestRecords(config.socket_folder()).read(request.vm());
-    if (!record || request.proof() != proof_of(record->start().uuid(), caller)) break;
+  const GuestRecords records(config.socket_folder());
+  for (const auto& [name, record] : running_guests(records, now, control.recent_guests())) {
+    if (!is_sought(name, record, request, caller)) continue;
+    std::ignore = records.update(name, [](auto& kept) { kept.set_may_run_elsewhere(true); });
+    GuestParts parts = with_dimms(records, record, kMaxVmBytes);
+    std::erase_if(parts.dimms, [](const auto& dimm) {
+      return dimm.second.removed_at() != 0 && !dimm.second.is_unpaged();
+    });
     pb::Reply reply;
     pb::Handover& handover = *reply.mutable_handover();
-    handover.set_proof(proof_of(record->start().uuid(), host_name(config.id)));
-    record->mutable_start()->clear_uuid();
-    record->mutable_limits()->MergeFrom(limits_in(vm.spec()));
-    *handover.mutable_record() = std::move(*record);
-    if (request.hot_pages() > 0) {
-      Bytes bitmap = co_await shard.hot_pages(request.vm(), request.hot_pages());
+    handover.set_proof(proof_of(record.start().uuid(), host_name(config.id)));
+    *handover.mutable_record() = joined(parts);
+    handover.mutable_record()->mutable_start()->clear_uuid();
+    for (const pb::VmStatus& vm : now.shard().vms()) {
+      if (request.hot_pages() == 0 || guest_name_of(vm.spec().name()) != name ||
+          !is_record_of(vm.spec(), record)) {
+        continue;
+      }
+      Bytes bitmap = co_await shard.hot_pages(vm.spec().name(), request.hot_pages());
       if (bitmap.size() < kMaxRequestBytes) handover.set_hot_pages(std::move(bitmap));
     }
     co_return reply;
@@ -41,27 +75,57 @@ Task<pb::Reply> hand_over(const HostConfig& config, HostControl& control, ShardT
   co_return error_reply({Code::not_found, "that guest does not run here"});
 }
 
-SourceSearch::SourceSearch(Loop& loop, Network& network, KeyValue& etcd, uint32_t host,
-                           const std::string& guest, pb::GuestStart start)
+SourceSearch::SourceSearch(Loop& loop, Network& network, KeyValue& etcd, KnownHosts& hosts,
+                           uint32_t host, const std::string& guest, pb::GuestStart start)
     : loop_(loop),
       network_(network),
       registry_(etcd),
+      hosts_(hosts),
       host_(host),
       guest_(guest_name_of(start.source().empty() ? guest : start.source())),
       start_(std::move(start)),
       progress_(loop) {}
 
-Task<std::optional<pb::GuestRecord>> SourceSearch::find_record() {
-  if (start_.uuid().empty() && start_.source().empty()) co_return std::nullopt;
-  const Time deadline = loop_.now() + tuning::kHandoverTimeout;
-  tasks_.spawn(search());
-  while (!record_ && tasks_.size() > 0 && loop_.now() < deadline) co_await progress_.wait(deadline);
+Task<std::optional<pb::GuestRecord>> SourceSearch::find_record(bool asks_every_host) {
+  if (record_ || (start_.uuid().empty() && start_.source().empty())) co_return record_;
+  const bool is_named = !start_.source().empty();
+  tasks_.spawn(search(asks_every_host && !is_named));
+  co_await await_answers(tuning::kHandoverByNameTime);
+  if (!has_listed_ && !start_.uuid().empty() && (asks_every_host || is_named)) {
+    for (const pb::HostRecord& host : hosts_.last_listed()) begin_asking(host, "");
+  }
+  co_await await_answers(tuning::kHandoverTimeout - tuning::kHandoverByNameTime);
+  has_missed_etcd_ = !has_listed_ && !record_;
   if (!record_ && tasks_.size() > 0) {
     spdlog::warn(
-        "etcd or a host does not answer, so {} starts without any limits that it has elsewhere",
+        "etcd or a host does not answer, so {} may start without limits that it has elsewhere",
         guest_);
   }
   co_return record_;
+}
+
+Result<> SourceSearch::check_no_silent_source(const ClientProcess& launcher) const {
+  if (record_ || (silent_.empty() && (has_listed_ || start_.source().empty()))) return {};
+  return fail(launcher.age() < tuning::kSilentSourceTimeout ? Code::unreachable : Code::conflict,
+              fmt::format("{} does not answer, so {} would lose the limits that it has on another "
+                          "host; try again once `tierswap status` is healthy",
+                          silent_.empty() ? "etcd" : *silent_.begin(), guest_));
+}
+
+Task<bool> SourceSearch::finds_it_late() {
+  if (!std::exchange(has_missed_etcd_, false)) co_return false;
+  co_await await_answers(tuning::kHandoverTimeout);
+  co_return record_.has_value();
+}
+
+bool SourceSearch::may_run_under_another_name() const {
+  return source_ ? source_->vm.empty() : tasks_.size() > 0;
+}
+
+Task<> SourceSearch::await_answers(Duration patience, size_t other_tasks) {
+  const Time deadline = loop_.now() + patience;
+  while (!record_ && tasks_.size() > other_tasks && loop_.now() < deadline)
+    co_await progress_.wait(deadline);
 }
 
 Task<Bytes> SourceSearch::hot_pages(uint32_t count) {
@@ -70,23 +134,33 @@ Task<Bytes> SourceSearch::hot_pages(uint32_t count) {
   co_return answer ? answer->hot_pages() : Bytes();
 }
 
-Task<> SourceSearch::search() {
+Task<> SourceSearch::search(bool asks_every_host) {
   const Deferred notify([this] { progress_.notify(); });
   Result<std::vector<pb::VmSpec>> vms;
   Result<std::vector<pb::HostRecord>> hosts;
   for (Retry retry(loop_, tuning::kHandoverRetry);; co_await retry.wait()) {
     vms = co_await registry_.vms(guest_);
-    hosts = co_await registry_.hosts();
+    hosts = co_await hosts_.renew();
     if (vms && hosts) break;
   }
+  has_listed_ = true;
   for (const pb::VmSpec& vm : *vms) {
     if (start_.uuid().empty() && vm.name() != start_.source()) continue;
     const auto host = std::ranges::find(*hosts, vm.owner(), &pb::HostRecord::id);
-    if (guest_name_of(vm.name()) != guest_ || vm.owner() == host_ || host == hosts->end()) continue;
-    const std::string name = host_name(host->id());
-    tasks_.spawn(try_candidate(
-        {vm.name(), name, std::make_unique<Peer>(loop_, network_, name, host->address())}));
+    if (guest_name_of(vm.name()) != guest_ || vm.is_removed() || host == hosts->end()) continue;
+    silent_.insert(host_name(host->id()));
+    begin_asking(*host, vm.name());
   }
+  if (!asks_every_host) co_return;
+  co_await await_answers(tuning::kHandoverByNameTime, /*other_tasks=*/1);
+  if (record_) co_return;
+  for (const pb::HostRecord& host : *hosts) begin_asking(host, "");
+}
+
+void SourceSearch::begin_asking(const pb::HostRecord& host, std::string vm) {
+  const std::string name = host_name(host.id());
+  tasks_.spawn(try_candidate(
+      {std::move(vm), name, std::make_unique<Peer>(loop_, network_, name, host.address())}));
 }
 
 Task<> SourceSearch::try_candidate(Candidate candidate) {
@@ -94,6 +168,7 @@ Task<> SourceSearch::try_candidate(Candidate candidate) {
   for (Retry retry(loop_, tuning::kHandoverRetry);; co_await retry.wait()) {
     const Result<pb::Handover> answer = co_await ask(candidate, 0);
     if (failed_with(answer, Code::unreachable)) continue;
+    silent_.erase(candidate.host);
     if (answer && !record_) {
       record_ = answer->record();
       source_ = std::move(candidate);

@@ -258,7 +258,7 @@ Task<Result<Json>> HostApi::set_vm(std::string name, Arguments arguments) {
   limits.set_resident_bytes(arguments.bytes("resident_limit_bytes"));
   limits.set_minimum_bytes(arguments.bytes("resident_min_bytes"));
   limits.set_maximum_bytes(arguments.bytes("resident_max_bytes"));
-  limits.set_unpage(arguments.flag("unpage").value_or(false));
+  if (const auto unpage = arguments.flag("unpage")) limits.set_unpage(*unpage);
   limits.set_weight(arguments.number("weight"));
   if (const auto rate = arguments.bytes_or_zero("swap_rate_bytes"))
     limits.set_swap_rate_bytes(*rate);

@@ -8,7 +8,6 @@
 #include "advice/advice.h"
 #include "base/size.h"
 #include "daemon/files.h"
-#include "host/daemon/guest_records.h"
 #include "host/daemon/tuning.h"
 #include "registry/registry.h"
 #include "rpc/server.h"
@@ -16,9 +15,20 @@
 namespace tierswap {
 namespace {
 
-// At a lower rate, the writes that a swap disk has in flight could outlast its guest's timeouts.
-constexpr uint64_t kMinSwapRateBytes = kMiB;
-constexpr uint64_t kMaxSwapRateBytes = 1024 * kGiB;
+Result<> check_swap_rate(uint64_t rate) {
+  if (rate == 0 || (rate >= tuning::kMinSwapRateBytes && rate <= tuning::kMaxSwapRateBytes))
+    return {};
+  return fail(
+      Code::invalid,
+      fmt::format("a swap rate must be from {} to {} a second, or 0 for no limit",
+                  format_size(tuning::kMinSwapRateBytes), format_size(tuning::kMaxSwapRateBytes)));
+}
+
+void note_changes(pb::VmLimits changes, bool is_paged, pb::GuestRecord& record) {
+  if (is_paged) record.set_is_unpaged(unpages_after(changes, record.is_unpaged()));
+  changes.clear_unpage();
+  record.mutable_limits()->MergeFrom(changes);
+}
 
 NumberFile memory_cap_file(const HostConfig& config) {
   return NumberFile(config.runtime / "memory-cap");
@@ -85,6 +95,17 @@ Task<Result<pb::Reply>> HostControl::change(pb::Request request, std::optional<R
   changing_.reset();
   change_ended_.notify();
   co_return reply;
+}
+
+// Without etcd, starts that repeat their requests keep the queue of changes full. A rate depends on
+// no other change, and the shard keeps it apart from the one that is under way.
+Task<Result<>> HostControl::set_rate_at_start(pb::VmSpec vm, uint64_t swap_rate_bytes) {
+  pb::Request request;
+  request.mutable_set_vm()->set_name(vm.name());
+  request.mutable_set_vm()->set_id(vm.id());
+  request.mutable_set_vm()->set_swap_rate_bytes(swap_rate_bytes);
+  const Result<pb::Reply> set = co_await change_now(std::move(request), std::nullopt);
+  co_return set ? Result<>() : fail(set);
 }
 
 // A ticket from before this daemon's start, or from the future, is an earlier daemon's.
@@ -176,6 +197,7 @@ Task<Result<pb::Reply>> HostControl::add_vm(pb::VmSpec spec, bool is_restart, pb
     co_return fail(Code::conflict,
                    fmt::format("a VM named {} already exists; choose another name", spec.name()));
   }
+  if (const Result<> valid = check_swap_rate(spec.swap_rate_bytes()); !valid) co_return fail(valid);
   // No delayed request may reach a VM that a guest's start has added since, either.
   if (!sent) sent = RequestTime{loop_.now(), loop_.now()};
   if (const Result<> in_order = take_turn(spec.name(), sent); !in_order) co_return fail(in_order);
@@ -185,6 +207,7 @@ Task<Result<pb::Reply>> HostControl::add_vm(pb::VmSpec spec, bool is_restart, pb
     if (const Result<> works = check_disk_works(now); !works) co_return fail(works);
   }
   if (const Result<> room = check_room_for_clients(now); !room) co_return fail(room);
+  if (!is_transient(spec)) operator_adds_vm_.notify();
   const auto paths = co_await shard_.add_vm(std::move(spec));
   if (!paths) co_return fail(paths);
   pb::Reply reply;
@@ -204,6 +227,9 @@ Task<Result<pb::Reply>> HostControl::remove_vm(pb::RemoveVm request, pb::HostSta
   if (const Result<> in_order = take_turn(request.name(), sent); !in_order)
     co_return fail(in_order);
   const uint64_t stored_bytes = (found->local_pages() + found->pool_pages()) * kPageSize;
+  std::ignore = records_.update(found->spec(), [&](pb::GuestRecord& record) {
+    if (request.is_abandoned()) record.set_removed_at(loop_.now().time_since_epoch().count());
+  });
   const auto removed = co_await shard_.remove_vm(std::move(request), stored_bytes);
   if (!removed) co_return fail(removed);
   pb::Reply reply;
@@ -215,25 +241,14 @@ Task<Result<pb::Reply>> HostControl::set_vm(pb::VmLimits limits, pb::HostStatus 
                                             std::optional<RequestTime> sent) {
   const Result<pb::VmStatus> found = locate(now, limits.name(), limits.id());
   if (!found) co_return fail(found);
-  // The limits that unpaging takes must not follow the guest to its next start.
-  const bool unpages = limits.unpage();
-  pb::VmLimits changes = limits;
-  changes.clear_unpage();
-  if (unpages) {
-    limits.set_resident_bytes(found->spec().size_bytes());
-    limits.set_minimum_bytes(limits.resident_bytes());
-    limits.set_maximum_bytes(limits.resident_bytes());
-  }
-  if (const uint64_t rate = limits.swap_rate_bytes();
-      rate != 0 && (rate < kMinSwapRateBytes || rate > kMaxSwapRateBytes)) {
-    co_return fail(Code::invalid,
-                   fmt::format("a swap rate must be from {} to {} a second, or 0 for no limit",
-                               format_size(kMinSwapRateBytes), format_size(kMaxSwapRateBytes)));
-  }
+  if (const Result<> valid = check_swap_rate(limits.swap_rate_bytes()); !valid)
+    co_return fail(valid);
   if (const Result<> in_order = take_turn(limits.name(), sent); !in_order) co_return fail(in_order);
-  if (limits.quota_bytes() == 0) limits.set_quota_bytes(found->spec().quota_bytes());
+  const pb::VmLimits changes = limits;
+  // A caller of the API has etcd record even an unchanged quota, which ends any doubt about it.
+  if (sent && limits.quota_bytes() == 0) limits.set_quota_bytes(found->spec().quota_bytes());
   const Result<> set = co_await shard_.set_vm(std::move(limits));
-  if (unpages && failed_with(set, Code::no_space)) {
+  if (changes.unpage() && failed_with(set, Code::no_space)) {
     co_return fail(Code::no_space,
                    fmt::format("the {} of {} do not fit beside what {} has promised, so it stays "
                                "paged; raise the host's cap or `memory`, or move other guests away",
@@ -241,8 +256,12 @@ Task<Result<pb::Reply>> HostControl::set_vm(pb::VmLimits limits, pb::HostStatus 
                                host_name(config_.id)));
   }
   if (!set) co_return fail(set);
-  GuestRecords(config_.socket_folder()).note_changes(changes);
-  co_return pb::Reply();
+  const Result<> noted = records_.update(
+      found->spec(), std::bind_front(note_changes, changes, found->resident_limit_bytes() > 0));
+  if (noted) co_return pb::Reply();
+  co_return fail(Code::io, fmt::format("VM {} has its new limits, but its guest would lose them at "
+                                       "a migration or a restore: {}; repeat the change",
+                                       changes.name(), noted.error().message));
 }
 
 Result<> HostControl::check_disk_works(const pb::HostStatus& now) const {

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "host/daemon/recent_guests.h"
 #include "host/daemon/registration.h"
 #include "host/daemon/shard_thread.h"
 #include "io/signal.h"
@@ -29,6 +30,8 @@ class HostControl {
         config_(config),
         registration_(registration),
         shard_(shard),
+        records_(config.socket_folder()),
+        recent_guests_(loop, records_),
         change_ended_(loop),
         started_(loop.now()) {}
 
@@ -39,6 +42,10 @@ class HostControl {
   Future<Result<>> check_disk() { return shard_.check_disk(); }  // Only once the host serves.
   // Adds, sets or removes a VM, for a caller that has been authorized.
   Task<Result<pb::Reply>> change(pb::Request request, std::optional<RequestTime> sent = {});
+  // Unlike an operator's change, this needs no etcd.
+  Task<Result<>> set_rate_at_start(pb::VmSpec vm, uint64_t swap_rate_bytes);
+  RecentGuests& recent_guests() { return recent_guests_; }
+  Signal& operator_adds_vm() { return operator_adds_vm_; }
   Time now() const { return loop_.now(); }
   // Call it just before a VM is changed, or with no name the host. It fails if a change that may be
   // later has been begun.
@@ -69,10 +76,13 @@ class HostControl {
   const HostConfig& config_;
   Registration& registration_;
   ShardThread& shard_;
+  GuestRecords records_;
+  RecentGuests recent_guests_;
   // Describes the change under way. There is one at a time, so that each sees the last one's
   // result.
   std::optional<std::string> changing_;
   Signal change_ended_;
+  Signal operator_adds_vm_{loop_};
   Time started_;
   std::map<std::string, Time> last_changes_;  // When each VM's arrived, if that was lately.
 };

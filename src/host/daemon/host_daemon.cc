@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "daemon/files.h"
+#include "daemon/hardware.h"
 #include "daemon/key_updater.h"
 #include "daemon/mount_note.h"
 #include "daemon/port.h"
@@ -40,6 +41,7 @@ ShardOptions shard_options(const HostConfig& config, const Bytes& secret, HostMa
   return {.cluster = config.cluster,
           .owner = OwnerId{config.id},
           .host_machine = machine,
+          .hardware = read_hardware_id(),
           .secret = secret,
           .has_pool = config.has_pool,
           .dram_bytes = config.dram,

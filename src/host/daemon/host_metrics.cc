@@ -26,7 +26,7 @@ void add_vm(MetricSet& metrics, const pb::VmStatus& vm) {
   const Labels labels = {{"vm", vm.spec().name()}};
   metrics.number("vm_quota_bytes", "The most that the VM may have swapped out.", labels,
                  vm.spec().quota_bytes());
-  metrics.number("vm_entitlement_bytes", "The host memory that its paged guest can always claim.",
+  metrics.number("vm_entitlement_bytes", "The host memory that its paged guest is entitled to.",
                  labels, vm.resident_limit_bytes());
   metrics.number("vm_resident_bytes", "The host memory that its paged guest holds.", labels,
                  vm.memory().held_bytes());

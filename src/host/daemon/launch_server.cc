@@ -25,6 +25,24 @@ void leave_hot_pages(const std::string& socket, ByteView bitmap) {
 
 bool has_pages(const pb::VmStatus& vm) { return vm.local_pages() + vm.pool_pages() > 0; }
 
+TransientVms::Arrival arrival_from(const std::optional<pb::GuestRecord>& at_source) {
+  return at_source ? TransientVms::Arrival::migration : TransientVms::Arrival::start;
+}
+
+// A guest that would be refused as it attaches must leave the limits of the VM's user alone.
+Result<> check_is_free(const pb::VmStatus& vm) {
+  const std::string& name = vm.spec().name();
+  if (!vm.spec().is_memory() && (has_disk_client(vm.sockets()) || has_pages(vm))) {
+    return fail(
+        Code::conflict,
+        fmt::format("VM {} is a swap disk; add another VM, or remove this one and add it again",
+                    name));
+  }
+  if (may_have_guest(vm))
+    return fail(Code::conflict, fmt::format("VM {} has a guest already", name));
+  return {};
+}
+
 // A request without a name is only a check of the host.
 Result<> check_can_page(const launch::Request& request) {
   const Result<> finds_pins = request.name.empty() ? Result<>() : PinFinder::check_support();
@@ -56,6 +74,7 @@ LaunchServer::LaunchServer(LinuxLoop& loop, Network& network, KeyValue& etcd,
       config_(config),
       control_(control),
       guests_(guests),
+      hosts_(loop, etcd, config, control),
       transient_vms_(loop, config, control),
       settings_(loop, config, control),
       listener_(std::move(listener)) {
@@ -91,7 +110,7 @@ Task<Result<launch::Vm>> LaunchServer::answer(const Fd& socket) {
   }
   if (request->use == launch::Use::plugged_ram)
     co_return co_await provide_plugged_ram(*request, *launcher);
-  SourceSearch source(loop_, network_, etcd_, config_.id, request->name, request->start);
+  SourceSearch source(loop_, network_, etcd_, hosts_, config_.id, request->name, request->start);
   if (is_ram(request->use)) co_return co_await provide_ram(*request, *launcher, source);
   co_return co_await provide_disk(*request, *launcher, source);
 }
@@ -100,13 +119,18 @@ Task<Result<launch::Vm>> LaunchServer::provide_disk(launch::Request request, Cli
                                                     SourceSearch& source) {
   if (const Result<> plain = check_vm_name(request.name); !plain) co_return fail(plain);
   std::optional<pb::GuestRecord> former;
-  if (request.use == launch::Use::incoming_disk) former = co_await source.find_record();
-  const pb::VmLimits limits = limits_for_disk(request.start, former);
-  const TransientVms::Guest guest{request.name, request.size_bytes, limits.quota_bytes(),
-                                  former.has_value(), launcher};
-  const Result<pb::VmStatus> vm = co_await admit(guest);
+  if (request.use == launch::Use::incoming_disk) {
+    former = co_await source.find_record();
+    if (const Result<> heard = source.check_no_silent_source(launcher); !heard)
+      co_return fail(heard);
+  }
+  const pb::GuestRecord record = plan_disk(request.start, former);
+  const TransientVms::Guest guest{request.name,    request.name,         request.size_bytes,
+                                  record.limits(), arrival_from(former), launcher};
+  const Result<pb::VmStatus> vm = co_await transient_vms_.admit(guest);
   if (!vm) co_return fail(vm);
-  Result<> ready = co_await settings_.apply(vm->spec(), request.start, limits);
+  if (co_await source.finds_it_late()) co_return co_await provide_disk(request, launcher, source);
+  Result<> ready = co_await settings_.apply(*vm, record);
   if (ready && request.use == launch::Use::incoming_disk)
     ready = add_guard(vm->sockets().nbd(), attach::CopyState::awaited);
   if (!ready) co_return fail(ready);
@@ -119,38 +143,121 @@ Task<Result<launch::Vm>> LaunchServer::provide_ram(launch::Request request, Clie
   if (!vm && (!failed_with(vm, Code::not_found) || request.size_bytes == 0)) co_return fail(vm);
   if (const Result<> plain = check_vm_name(guest_name_of(request.name)); !plain)
     co_return fail(plain);
-  const pb::GuestStart& start = request.start;
-  std::optional<pb::GuestRecord> former;
-  if (request.use == launch::Use::incoming_ram) former = co_await source.find_record();
-  const bool runs_elsewhere = former.has_value();
-  if (!former && start.resumes()) former = settings_.recall(request.name, start.uuid());
-  const uint64_t ram_bytes = request.size_bytes > 0 ? request.size_bytes : vm->spec().size_bytes();
-  if (former && request.size_bytes > 0) scale_to(ram_bytes, *former);
-  const Result<pb::VmLimits> limits = limits_for_ram(start, former, ram_bytes, config_.overcommit);
-  if (!limits) co_return fail(limits);
+  const Result<RamStart> start =
+      co_await plan(request, launcher, vm.value_or(pb::VmStatus()).spec(), source);
+  if (!start) co_return fail(start);
+  if (vm) co_return co_await provide_own_vm(*start, *vm, source);
 
-  // A VM that an operator has added keeps its quota.
-  const TransientVms::Guest guest{request.name, ram_bytes, limits->quota_bytes(), runs_elsewhere,
-                                  launcher};
-  if (!vm) vm = co_await admit(guest);
+  const TransientVms::Guest guest{request.name,           request.name,   start->record.ram_bytes(),
+                                  start->record.limits(), start->arrival, launcher};
+  vm = co_await transient_vms_.admit(guest);
   if (!vm) co_return fail(vm);
-  Result<> ready;
-  // A second guest is refused as it attaches, and must leave the first one's limits alone.
-  const bool is_disk = !vm->spec().is_memory() && (vm->in_use() || has_pages(*vm));
-  if (!may_have_guest(*vm) && !is_disk) {
-    ready = co_await settings_.apply(vm->spec(), start, *limits, ram_bytes);
-    // Without a UUID, nothing shows that the source is this user's. A guest could tell the hot
-    // pages by which of its own stay resident.
-    Bytes hot;
-    if (!start.uuid().empty() || launcher.is_privileged())
-      hot = co_await source.hot_pages(std::min(limits->resident_bytes(), ram_bytes) / kPageSize);
-    leave_hot_pages(vm->sockets().memory(), hot);
+  if (co_await source.finds_it_late()) co_return co_await provide_ram(request, launcher, source);
+  co_return co_await prepare(*start, *vm, source);
+}
+
+// Only the RAM of a domain is known for sure. `tierswap run` may have been given a script.
+Task<Result<LaunchServer::RamStart>> LaunchServer::plan(launch::Request request,
+                                                        ClientProcess launcher, pb::VmSpec own,
+                                                        SourceSearch& source) {
+  const pb::GuestStart& guest = request.start;
+  uint64_t ram_bytes = request.size_bytes;
+  if (ram_bytes == 0) ram_bytes = std::min(guest.ram_bytes(), own.size_bytes());
+  if (ram_bytes == 0) ram_bytes = own.size_bytes();
+  RamStart start{request, launcher, settings_.recall(request.name, guest, own, ram_bytes)};
+  std::optional<pb::GuestRecord> former;
+  if (request.use == launch::Use::incoming_ram) {
+    const bool may_run_elsewhere = !start.last || start.last->main.may_run_elsewhere();
+    former = co_await source.find_record(/*asks_every_host=*/true);
+    // For a guest that has run here, that host may only have been the target of a failed migration.
+    const Result<> heard = source.check_no_silent_source(launcher);
+    const bool may_wait =
+        may_run_elsewhere && !control_.recent_guests().has_just_ended(request.name);
+    if (!heard && (!start.last || (may_wait && failed_with(heard, Code::unreachable))))
+      co_return fail(heard);
   }
-  if (ready && request.use == launch::Use::incoming_ram)
-    ready = add_guard(vm->sockets().memory(), attach::CopyState::complete);
+  start.arrival = arrival_from(former);
+  if (!former && start.last && guest.resumes()) former = joined(*start.last);
+  if (former && request.size_bytes > 0) scale_to(ram_bytes, *former);
+  const Result<pb::GuestRecord> record = plan_ram(guest, former, ram_bytes, config_.overcommit);
+  if (!record) co_return fail(record);
+  start.record = *record;
+  co_return start;
+}
+
+// A VM that an operator has added keeps its size and its quota.
+Task<Result<launch::Vm>> LaunchServer::provide_own_vm(RamStart start, pb::VmStatus vm,
+                                                      SourceSearch& source) {
+  for (Retry retry(loop_, tuning::kFormerUserExitRetry);
+       !check_is_free(vm) && !retry.is_exhausted();)
+    co_await retry.wait();
+  if (const Result<> free = check_is_free(vm); !free) co_return fail(free);
+  const std::optional<Division> division =
+      divide(start.record, vm.spec(), start.last, config_.overcommit);
+  if (!division) co_return co_await prepare(start, vm, source);
+
+  const std::string name = start.request.name;
+  const TransientVms::Guest guest{launch::vm_name_for(launch::dimm_name(name, 0)),
+                                  name,
+                                  division->dimms.ram_bytes(),
+                                  division->dimms.limits(),
+                                  start.arrival,
+                                  start.launcher};
+  const Result<pb::VmStatus> second = co_await transient_vms_.admit(guest);
+  if (!second && can_hold(vm.spec(), start.record)) co_return co_await prepare(start, vm, source);
+  if (!second) co_return fail(second);
+
+  start.record = division->own;
+  GuestParts former_dimms;
+  if (start.last) former_dimms.dimms = std::exchange(start.last->dimms, {});
+  Result<launch::Vm> answer = co_await prepare(start, vm, source);
+  if (!answer) co_return answer;
+  Result<> ready =
+      co_await settings_.apply(*second, division->dimms, terms_for(start, former_dimms));
+  if (ready) ready = settings_.note_dimm(name, second->spec());
+  if (ready && start.request.use == launch::Use::incoming_ram)
+    ready = add_guard(second->sockets().memory(), attach::CopyState::complete);
   if (!ready) co_return fail(ready);
-  co_return launch::Vm{vm->sockets().memory(), vm->spec().size_bytes(), limits->resident_bytes(),
+  answer->dimms = {second->sockets().memory(), guest.size_bytes, guest.limits.resident_bytes()};
+  co_return answer;
+}
+
+Task<Result<launch::Vm>> LaunchServer::prepare(RamStart start, pb::VmStatus vm,
+                                               SourceSearch& source) {
+  pb::GuestRecord& record = start.record;
+  set_launcher(start.launcher, record);
+  record.set_may_run_elsewhere(source.may_run_under_another_name());
+  Result<> ready = co_await settings_.apply(vm, record, terms_for(start, start.last));
+  // Without a UUID, nothing shows that the source is this user's. A guest could tell the hot
+  // pages by which of its own stay resident.
+  Bytes hot;
+  if (!record.start().uuid().empty() || start.launcher.is_privileged()) {
+    const uint64_t bytes = std::min(record.limits().resident_bytes(), record.ram_bytes());
+    hot = co_await source.hot_pages(bytes / kPageSize);
+  }
+  leave_hot_pages(vm.sockets().memory(), hot);
+  if (ready && start.request.use == launch::Use::incoming_ram)
+    ready = add_guard(vm.sockets().memory(), attach::CopyState::complete);
+  if (!ready) co_return fail(ready);
+  co_return launch::Vm{vm.sockets().memory(), vm.spec().size_bytes(),
+                       record.limits().resident_bytes(),
                        Fd(::open("/dev/userfaultfd", O_RDWR | O_CLOEXEC))};
+}
+
+// A record names its launcher only until shortly after that has exited.
+pb::GuestTerms LaunchServer::terms_for(const RamStart& start,
+                                       const std::optional<GuestParts>& replaced) const {
+  pb::GuestTerms terms;
+  terms.set_began_at((loop_.now() - start.launcher.age()).time_since_epoch().count());
+  if (!start.last || !replaced) return terms;
+  uint64_t unpaged_bytes = replaced->main.is_unpaged() ? replaced->main.ram_bytes() : 0;
+  for (const auto& [name, dimm] : replaced->dimms) {
+    terms.add_former_dimms(name);
+    if (dimm.is_unpaged()) unpaged_bytes += dimm.ram_bytes();
+  }
+  const std::optional<ClientProcess> last_launcher = launcher_in(start.last->main);
+  if (last_launcher && !last_launcher->may_be_alive()) terms.set_unpaged_bytes(unpaged_bytes);
+  return terms;
 }
 
 // The name is the guest's, a dot and the block's.
@@ -158,19 +265,38 @@ Task<Result<launch::Vm>> LaunchServer::provide_plugged_ram(launch::Request reque
                                                            ClientProcess hypervisor) {
   const std::string owner = request.name.substr(0, request.name.rfind('.'));
   if (const Result<> plain = check_vm_name(owner); !plain) co_return fail(plain);
-  std::optional<pb::GuestRecord> record = GuestRecords(config_.socket_folder()).read(owner);
-  if (record) scale_to(request.size_bytes, *record);
-  const Result<pb::VmLimits> limits =
-      limits_for_ram({}, record, request.size_bytes, config_.overcommit);
-  if (!limits) co_return fail(limits);
-  const TransientVms::Guest block{launch::vm_name_for(request.name), request.size_bytes,
-                                  limits->quota_bytes(), false, hypervisor};
-  const Result<pb::VmStatus> vm = co_await admit(block);
+  const Result<std::optional<pb::GuestRecord>> model = co_await record_of(owner, hypervisor);
+  if (!model) co_return fail(model);
+  const Result<pb::GuestRecord> record = plan_dimm(*model, request.size_bytes, config_.overcommit);
+  if (!record) co_return fail(record);
+  const TransientVms::Guest block{
+      launch::vm_name_for(request.name), owner,     request.size_bytes, record->limits(),
+      TransientVms::Arrival::hot_plug,   hypervisor};
+  const Result<pb::VmStatus> vm = co_await transient_vms_.admit(block);
   if (!vm) co_return fail(vm);
-  const Result<> ready =
-      co_await settings_.apply(vm->spec(), pb::GuestStart(), *limits, request.size_bytes);
+  Result<> ready = co_await settings_.apply(*vm, *record);
+  if (ready && *model) ready = settings_.note_dimm(owner, vm->spec());
   if (!ready) co_return fail(ready);
-  co_return launch::Vm{vm->sockets().memory(), request.size_bytes, limits->resident_bytes()};
+  co_return launch::Vm{vm->sockets().memory(), request.size_bytes,
+                       record->limits().resident_bytes()};
+}
+
+// Nothing, unless this process is that guest's. The record has the size that the guest really has.
+Task<Result<std::optional<pb::GuestRecord>>> LaunchServer::record_of(std::string guest,
+                                                                     ClientProcess hypervisor) {
+  const pb::HostStatus now = co_await control_.status();
+  if (const Result<> serving = control_.check_serving(now); !serving) co_return fail(serving);
+  std::optional<pb::GuestRecord> record = GuestRecords(config_.socket_folder()).read(guest);
+  if (!record) co_return std::nullopt;
+  for (const pb::VmStatus& vm : now.shard().vms()) {
+    if (guest_name_of(vm.spec().name()) != guest || !is_record_of(vm.spec(), *record)) continue;
+    const uint64_t ram_bytes = ram_bytes_attached(vm.sockets(), hypervisor);
+    if (ram_bytes == 0) continue;
+    record->set_ram_bytes(ram_bytes);
+    co_return record;
+  }
+  const std::optional<ClientProcess> launcher = launcher_in(*record);  // It may be unpaged.
+  co_return launcher && launcher->is_same(hypervisor) ? record : std::nullopt;
 }
 
 // Its guest is about to boot with it, and has locked it already. But a domain's XML may name one VM
@@ -186,20 +312,9 @@ Task<Result<launch::Vm>> LaunchServer::note_own_disk(launch::Request request,
     co_return fail(Code::conflict, fmt::format("this guest does not hold VM {}: {}", request.name,
                                                holds.error().message));
   }
-  const Result<> ready =
-      co_await settings_.apply(lasting->spec(), request.start, request.start.limits());
+  const Result<> ready = co_await settings_.apply(*lasting, plan_disk(request.start, std::nullopt));
   if (!ready) co_return fail(ready);
   co_return launch::Vm{lasting->sockets().nbd()};
-}
-
-Task<Result<pb::VmStatus>> LaunchServer::admit(TransientVms::Guest guest) {
-  const Result<pb::VmSockets> sockets = co_await transient_vms_.admit(guest);
-  if (!sockets) co_return fail(sockets);
-  pb::VmStatus vm;
-  vm.mutable_spec()->set_name(transient_vms_.name_for(guest.name));
-  vm.mutable_spec()->set_size_bytes(guest.size_bytes);
-  *vm.mutable_sockets() = *sockets;
-  co_return vm;
 }
 
 Result<> LaunchServer::add_guard(const std::string& socket, attach::CopyState state) const {

@@ -23,16 +23,31 @@ class LaunchServer {
                std::unique_ptr<UnixListener> listener);
 
  private:
+  // A start of paged RAM.
+  struct RamStart {
+    launch::Request request;
+    ClientProcess launcher;
+    std::optional<GuestParts> last;  // Of the guest's last QEMU on this host.
+    TransientVms::Arrival arrival = TransientVms::Arrival::start;
+    pb::GuestRecord record{};  // For the VM that has the guest's name.
+  };
+
   Task<> serve_clients();
   Task<Result<launch::Request>> receive(const Fd& socket);
   Task<Result<launch::Vm>> answer(const Fd& socket);
   Task<Result<launch::Vm>> provide_ram(launch::Request request, ClientProcess launcher,
                                        SourceSearch& source);
+  Task<Result<RamStart>> plan(launch::Request request, ClientProcess launcher, pb::VmSpec own,
+                              SourceSearch& source);
+  Task<Result<launch::Vm>> provide_own_vm(RamStart start, pb::VmStatus vm, SourceSearch& source);
+  Task<Result<launch::Vm>> prepare(RamStart start, pb::VmStatus vm, SourceSearch& source);
   Task<Result<launch::Vm>> provide_disk(launch::Request request, ClientProcess launcher,
                                         SourceSearch& source);
   Task<Result<launch::Vm>> provide_plugged_ram(launch::Request request, ClientProcess hypervisor);
   Task<Result<launch::Vm>> note_own_disk(launch::Request request, ClientProcess launcher);
-  Task<Result<pb::VmStatus>> admit(TransientVms::Guest guest);
+  Task<Result<std::optional<pb::GuestRecord>>> record_of(std::string guest,
+                                                         ClientProcess hypervisor);
+  pb::GuestTerms terms_for(const RamStart& start, const std::optional<GuestParts>& replaced) const;
   Result<> add_guard(const std::string& socket, attach::CopyState state) const;
   Task<Result<pb::VmStatus>> find(std::string name);
 
@@ -42,6 +57,7 @@ class LaunchServer {
   const HostConfig& config_;
   HostControl& control_;
   HypervisorGroup guests_;
+  KnownHosts hosts_;
   TransientVms transient_vms_;
   GuestSettings settings_;
   std::unique_ptr<UnixListener> listener_;

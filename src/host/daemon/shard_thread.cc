@@ -233,8 +233,9 @@ Task<Result<>> ShardThread::set_vm_on_shard(pb::VmLimits limits) {
   if (const Result<> open = sockets_.check_open(limits.name()); !open) co_return open;
   const auto rate =
       limits.has_swap_rate_bytes() ? std::optional(limits.swap_rate_bytes()) : std::nullopt;
-  co_return co_await sockets_.memory(limits.name())
-      .set_limits(limits, shard_->set_quota(limits.name(), limits.quota_bytes(), rate));
+  Task<Result<>> set_quota = shard_->set_quota(limits.name(), limits.quota_bytes(), rate);
+  if (limits.quota_bytes() == 0) co_return co_await set_quota;
+  co_return co_await sockets_.memory(limits.name()).set_limits(limits, std::move(set_quota));
 }
 
 Task<Result<pb::VmSockets>> ShardThread::add_vm_on_shard(pb::VmSpec spec) {

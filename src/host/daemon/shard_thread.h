@@ -39,7 +39,8 @@ class ShardThread {
   Future<Result<pb::VmRemoved>> remove_vm(pb::RemoveVm request, uint64_t stored_bytes);
   Future<Result<>> confirm_removals();
   Future<Result<>> check_disk();  // Only once it serves.
-  // `limits` always has a quota: the present one, if that is to stay.
+  // `limits` has a quota: the present one, if that is to stay. Without one, only the swap rate is
+  // set, and etcd learns of that later.
   Future<Result<>> set_vm(pb::VmLimits limits);
   Future<Result<pb::PageMap>> map_vm(std::string name);
   Future<Bytes> hot_pages(std::string vm, uint32_t count);

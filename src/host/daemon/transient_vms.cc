@@ -37,24 +37,20 @@ TransientVms::TransientVms(Loop& loop, const HostConfig& config, HostControl& co
   tasks_.spawn(remove_abandoned());
 }
 
-std::string TransientVms::name_for(const std::string& guest) const {
-  return fmt::format("{}{}{}", guest, kTransientMark, config_.id);
-}
-
 // A launcher repeats its request for as long as the answer is `unreachable`.
-Task<Result<pb::VmSockets>> TransientVms::admit(Guest guest) {
+Task<Result<pb::VmStatus>> TransientVms::admit(Guest guest) {
   if (const Result<> plain = check_vm_name(guest.name); !plain) co_return fail(plain);
-  const std::string name = name_for(guest.name);
+  const std::string name = fmt::format("{}{}{}", guest.name, kTransientMark, config_.id);
   const Time began = loop_.now();
-  const Result<pb::VmSockets> added = co_await try_admit(name, guest);
+  const Result<pb::VmStatus> added = co_await try_admit(name, guest);
   std::erase_if(failures_, [&](const auto& each) {
     return each.second.last < began - tuning::kTransientVmAdmissionTimeout;
   });
   const auto earlier = failures_.extract(name);
   if (!failed_with(added, Code::unreachable)) co_return added;
   const Time first = earlier ? earlier.mapped().first : began;
-  if (is_restart(name, guest)) {
-    removals_[name] = loop_.now();
+  if (is_restart(guest)) {
+    control_.recent_guests().note_end(guest.domain);
   } else if (loop_.now() - first >= tuning::kTransientVmAdmissionTimeout) {
     co_return fail(
         Code::conflict,
@@ -66,14 +62,11 @@ Task<Result<pb::VmSockets>> TransientVms::admit(Guest guest) {
   co_return added;
 }
 
-bool TransientVms::is_restart(const std::string& vm, const Guest& guest) {
-  std::erase_if(removals_, [this](const auto& removal) {
-    return removal.second < loop_.now() - tuning::kTransientVmReturnTime;
-  });
-  return !guest.runs_elsewhere && removals_.contains(vm);
+bool TransientVms::is_restart(const Guest& guest) {
+  return guest.arrival == Arrival::start && control_.recent_guests().has_just_ended(guest.domain);
 }
 
-Task<Result<pb::VmSockets>> TransientVms::try_admit(std::string name, Guest guest) {
+Task<Result<pb::VmStatus>> TransientVms::try_admit(std::string name, Guest guest) {
   if (admitting_ == tuning::kConcurrentAdmissions)
     co_return fail(Code::unreachable, "it is busy admitting other guests, which needs etcd");
   ++admitting_;
@@ -86,17 +79,39 @@ Task<Result<pb::VmSockets>> TransientVms::try_admit(std::string name, Guest gues
     if (const Result<> removed = co_await remove(earlier.spec()); !removed) co_return fail(removed);
   }
 
+  const Result<pb::VmStatus> added = co_await add(name, guest);
+  if (!failed_with(added, Code::no_space)) co_return added;
+  // VMs whose guests have just ended may have had the room, such as those of this one's DIMMs.
+  for (const pb::VmStatus& vm : transient_vms_in(co_await control_.status())) {
+    if (has_started_or_failed(vm) && !may_have_guest(vm)) std::ignore = co_await remove(vm.spec());
+  }
+  co_return co_await add(name, guest);
+}
+
+Task<Result<pb::VmStatus>> TransientVms::add(std::string name, Guest guest) {
+  pb::VmStatus vm;
+  pb::VmSpec& spec = *vm.mutable_spec();
+  spec.set_name(name);
+  spec.set_size_bytes(guest.size_bytes);
+  spec.set_quota_bytes(guest.limits.quota_bytes());
+  spec.set_swap_rate_bytes(guest.limits.swap_rate_bytes());
   pb::Request request;
-  request.mutable_add_vm()->set_name(name);
-  request.mutable_add_vm()->set_size_bytes(guest.size_bytes);
-  request.mutable_add_vm()->set_quota_bytes(guest.quota_bytes);
-  request.set_is_restart(is_restart(name, guest));
+  *request.mutable_add_vm() = spec;
+  request.set_is_restart(is_restart(guest));
   const Result<pb::Reply> added = co_await control_.change(std::move(request));
   ++admissions_;
   admitted_.notify();
   if (!added) co_return fail(added);
-  launchers_[added->vm_sockets().vm_id()] = guest.launcher;
-  co_return added->vm_sockets();
+  *vm.mutable_sockets() = added->vm_sockets();
+  spec.set_id(vm.sockets().vm_id());
+  guests_[spec.id()] = guest;
+  co_return vm;
+}
+
+bool TransientVms::has_started_or_failed(const pb::VmStatus& vm) const {
+  const auto guest = guests_.find(vm.spec().id());
+  return vm.spec().is_memory() || vm.memory().was_refused() ||
+         (guest != guests_.end() && !guest->second.launcher.may_be_alive());
 }
 
 // A VM's guest may still be starting until it has been seen, or has attached as memory.
@@ -109,11 +124,12 @@ Task<> TransientVms::remove_abandoned() {
     for (const pb::VmStatus& vm : transient_vms_in(now)) {
       const uint64_t id = vm.spec().id();
       Time& deadline = start_deadlines[id];
-      deadline =
-          earlier.contains(id) ? earlier.at(id) : loop_.now() + tuning::kTransientVmStartTimeout;
-      const bool has_failed = launchers_.contains(id) && !launchers_.at(id).may_be_alive();
+      const bool is_plugged = guests_.contains(id) && guests_.at(id).arrival == Arrival::hot_plug;
+      const Duration timeout =
+          is_plugged ? tuning::kPluggedVmStartTimeout : tuning::kTransientVmStartTimeout;
+      deadline = std::min(earlier.contains(id) ? earlier.at(id) : kNever, loop_.now() + timeout);
       const bool has_guest = may_have_guest(vm);
-      if (has_guest || has_failed || vm.spec().is_memory()) deadline = Time::min();
+      if (has_guest || has_started_or_failed(vm)) deadline = Time::min();
       if (has_guest || loop_.now() < deadline) continue;
       if (co_await remove(vm.spec())) {
         spdlog::info("removed VM {}, whose guest has ended", vm.spec().name());
@@ -129,11 +145,12 @@ Task<Result<>> TransientVms::remove(pb::VmSpec vm) {
   request.mutable_remove_vm()->set_name(vm.name());
   request.mutable_remove_vm()->set_id(vm.id());
   request.mutable_remove_vm()->set_is_abandoned(true);
-  removals_[vm.name()] = loop_.now();  // Its guest may restart before the removal has ended.
+  // Its guest may restart before the removal has ended.
+  control_.recent_guests().note_end(guest_name_of(vm.name()));
   const Result<pb::Reply> removed = co_await control_.change(std::move(request));
-  removals_[vm.name()] = loop_.now();
+  control_.recent_guests().note_end(guest_name_of(vm.name()));
   if (!removed && !failed_with(removed, Code::not_found)) co_return fail(removed);
-  launchers_.erase(vm.id());
+  guests_.erase(vm.id());
   co_return {};
 }
 

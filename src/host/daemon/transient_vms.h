@@ -19,17 +19,23 @@ class TransientVms {
  public:
   TransientVms(Loop& loop, const HostConfig& config, HostControl& control);
 
+  enum class Arrival : uint8_t {
+    start,      // It may have just ended here, as on a revert. A refusal then leaves it shut off.
+    migration,  // It runs elsewhere, so a refusal costs it nothing.
+    hot_plug,
+  };
+
   struct Guest {
     std::string name;
+    std::string domain;  // The same, unless the VM is for DIMMs.
     uint64_t size_bytes = 0;
-    uint64_t quota_bytes = 0;
-    bool runs_elsewhere = false;  // So a refusal costs it nothing.
+    pb::VmLimits limits;
+    Arrival arrival = Arrival::start;
     ClientProcess launcher;
   };
 
-  std::string name_for(const std::string& guest) const;
   // Replaces the VM of an earlier guest of that name, unless that guest still runs.
-  Task<Result<pb::VmSockets>> admit(Guest guest);
+  Task<Result<pb::VmStatus>> admit(Guest guest);
 
  private:
   struct Failures {
@@ -37,8 +43,10 @@ class TransientVms {
     Time last;
   };
 
-  Task<Result<pb::VmSockets>> try_admit(std::string name, Guest guest);
-  bool is_restart(const std::string& vm, const Guest& guest);
+  Task<Result<pb::VmStatus>> try_admit(std::string name, Guest guest);
+  Task<Result<pb::VmStatus>> add(std::string name, Guest guest);
+  bool is_restart(const Guest& guest);
+  bool has_started_or_failed(const pb::VmStatus& vm) const;
   Task<> remove_abandoned();
   Task<Result<>> remove(pb::VmSpec vm);
 
@@ -47,10 +55,8 @@ class TransientVms {
   HostControl& control_;
   uint64_t admissions_ = 0;
   int admitting_ = 0;
-  std::map<uint64_t, ClientProcess> launchers_;  // By the VM's id.
-  // These two are by the VM's name, and only of late.
-  std::map<std::string, Time> removals_;
-  std::map<std::string, Failures> failures_;
+  std::map<uint64_t, Guest> guests_;          // By the VM's id. An earlier daemon's are missing.
+  std::map<std::string, Failures> failures_;  // By the VM's name, and only of late.
   Signal admitted_;
   Scope tasks_;
 };

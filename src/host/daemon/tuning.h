@@ -23,6 +23,9 @@ constexpr Duration kApiAnswerTimeout = 28s;
 // been noticed yet.
 constexpr RetryPolicy kVmClientExitRetry{.delay = 10ms, .timeout = 500ms};
 
+// A start waits this long for the last user of its VM, which may be exiting.
+constexpr RetryPolicy kFormerUserExitRetry{.delay = 20ms, .timeout = 5s};
+
 // How many starting guests are answered at once; the others wait in the socket's backlog. One that
 // connects and sends nothing for this long is hung up on, and asks again.
 constexpr int kConcurrentLaunches = 16;
@@ -31,28 +34,41 @@ constexpr int kConcurrentLaunches = 16;
 constexpr int kConcurrentAdmissions = 12;
 constexpr Duration kLaunchRequestTimeout = 1s;
 
+// How often a new daemon looks for guests that have attached again, until all have.
+constexpr Duration kEarlierGuestPollInterval = 250ms;
+
 // How often a host that has transient VMs looks for those whose guests have ended, and how long it
 // keeps one whose guest has never attached, unless it sees the launcher end.
 constexpr Duration kTransientVmPollInterval = 1s;
 constexpr Duration kTransientVmStartTimeout = 60s;
+// The same for a hot-plugged DIMM, whose QEMU runs already and attaches at once.
+constexpr Duration kPluggedVmStartTimeout = 10s;
 // A transient VM's quota is what must be swapped out, and its RAM divided by this besides. The
 // pager needs some for the pages that it is evicting.
 constexpr uint64_t kTransientSpareQuotaDivisor = 16;
 
-// A guest that starts so soon after its VM was removed is restarting, as on a revert to a snapshot.
-constexpr Duration kTransientVmReturnTime = 30s;
+// A guest that starts so soon after it ended is restarting, as on a revert to a snapshot.
+constexpr Duration kGuestReturnTime = 30s;
 // A new guest's start fails once its VM could not be added for this long, which needs etcd. It
 // would otherwise hold up libvirt, and a scheduler that could try another host.
 constexpr Duration kTransientVmAdmissionTimeout = 30s;
 
-// How often the host looks whether a guest whose limits are pending has attached.
-constexpr Duration kPendingLimitsPollInterval = 200ms;
+// At a lower rate, the writes that a swap disk has in flight could outlast its guest's timeouts.
+constexpr uint64_t kMinSwapRateBytes = kMiB;
+constexpr uint64_t kMaxSwapRateBytes = 1024 * kGiB;
+
 // A guest that is restored on its host within this time after it was saved keeps its limits.
 constexpr Duration kGuestRecordLifetime = 7 * 24h;
 constexpr Duration kGuestRecordSweepInterval = 1h;
 // A guest that arrives waits this long for etcd and its source's daemon, which may be restarting.
 constexpr Duration kHandoverTimeout = 5s;
+// For this much of that time, only the hosts that have a VM of the guest's name are asked.
+constexpr Duration kHandoverByNameTime = 1s;
 constexpr RetryPolicy kHandoverRetry{.delay = 100ms};
+// It repeats that search for this long while a host that may well be its source is silent.
+constexpr Duration kSilentSourceTimeout = 60s;
+// While etcd is down, a source cannot be found if it has joined or moved within this time before.
+constexpr Duration kKnownHostsRenewalInterval = 10min;
 
 // The file descriptors that are set aside for the daemon's own files, timers and connections to
 // other nodes. Too few would let the VMs' clients use up the process's limit.

@@ -204,7 +204,25 @@ Result<> check_may_hold_disk(const pb::VmSockets& paths, const ClientProcess& pr
   return clients.check_client(process, DiskClients::Role::hypervisor, has_pages);
 }
 
+bool has_disk_client(const pb::VmSockets& paths) {
+  DiskClients clients;
+  return clients.load(clients_path(paths)) && clients.describe_one();
+}
+
+std::optional<ClientProcess> memory_guest_of(const pb::VmSockets& paths) {
+  DiskClients clients;
+  return clients.load(clients_path(paths)) ? clients.guest() : std::nullopt;
+}
+
+uint64_t ram_bytes_attached(const pb::VmSockets& paths, const ClientProcess& process) {
+  DiskClients clients;
+  return clients.load(clients_path(paths)) ? clients.pages_admitted(process) * kPageSize : 0;
+}
+
 void VmSockets::open(const VmBackends& vm) {
+  for (const auto& [name, other] : vms_) {
+    if (other.front_ends) other.front_ends->memory->check_for_departure();
+  }
   const SwapSpace& space = vm.space();
   pb::VmSockets paths = socket_paths(config_.socket_folder(), space.spec());
   Result<FrontEnds> front_ends = open_front_ends(vm, paths);
@@ -326,8 +344,7 @@ Result<> VmSockets::check_open(const std::string& vm) const {
 bool VmSockets::is_cut_off(const std::string& vm) const {
   if (!check_open(vm)) return vms_.contains(vm);
   const FrontEnds& front_ends = *vms_.at(vm).front_ends;
-  const bool is_attached = front_ends.memory->resident_limit_bytes() > 0;
-  return front_ends.mode->is_memory() && !is_attached && front_ends.memory->has_guest();
+  return front_ends.mode->is_memory() && front_ends.memory->awaits_guest();
 }
 
 std::optional<std::string> VmSockets::user_of(const std::string& vm) const {

@@ -28,6 +28,14 @@ void note_socket_folder(const HostConfig& config, const std::filesystem::path& c
 Result<> check_may_hold_disk(const pb::VmSockets& paths, const ClientProcess& process,
                              bool has_pages);
 
+bool has_disk_client(const pb::VmSockets& paths);  // Any thread may call it.
+
+// The process that has last attached RAM to a VM. Any thread may call it.
+std::optional<ClientProcess> memory_guest_of(const pb::VmSockets& paths);
+
+// The size of the RAM that this process has attached to a VM, or zero. Any thread may call it.
+uint64_t ram_bytes_attached(const pb::VmSockets& paths, const ClientProcess& process);
+
 class VmSockets {
  public:
   // The most that one VM's clients can make the daemon hold.

@@ -375,7 +375,12 @@ pb::HostChange Index::checkpoint_start() {
   *change.mutable_witness_sets() = witness_sets_;
   if (silence_.epoch() != 0) *change.mutable_silence() = silence_;
   *change.mutable_drops() = drops_.checkpoint();
-  // Removals take turns, so these include the one that may be unfinished.
+  // A removal may be unfinished although later ones have pushed it out of the list. They will
+  // again.
+  for (const auto& [id, vm] : vms_) {
+    if (vm.is_being_removed && std::ranges::count(removed_vms_, id) == 0)
+      change.add_vms_being_removed(std::to_underlying(id));
+  }
   for (const VmId id : removed_vms_) change.add_vms_being_removed(std::to_underlying(id));
   for (const auto& [id, vm] : vms_) {
     tierswap::add_vm(change, vm.spec, vm.table.untouched());

@@ -119,8 +119,12 @@ void IndexWriter::begin_change(VmState& vm, PageNo page, PageEntry to) {
   const auto [version, from] = vm.table.get(page);
   if (to.location.is_stored() && !from.is_stored()) ++vm.incoming_pages;
   if (!from.is_stored() || is_harmless_move({version, from}, to)) return;
-  if (would_drop(vm, page, from)) index_.drops().add({vm.id(), page}, version);
-  if (Departure* departure = vm.departure_of(page)) index_.cancel(*departure);
+  Departure* departure = vm.departure_of(page);
+  if (would_drop(vm, page, from)) {
+    index_.drops().add({vm.id(), page}, version);
+    if (departure) departure->is_dropped = true;
+  }
+  if (departure) index_.cancel(*departure);
 }
 
 }  // namespace tierswap

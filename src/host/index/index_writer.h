@@ -16,8 +16,9 @@ namespace tierswap {
 // Whether a write or a free of the page would make a drop. Nobody gets a removed or disowned page,
 // and a guest that checks its versions refuses a dead one.
 inline bool would_drop(const VmState& vm, PageNo page, PageLocation from) {
-  return !vm.guest_checks_versions && !vm.is_being_removed && !vm.is_disowned &&
-         (from.in_pool() || vm.departing.contains(page));
+  if (vm.guest_checks_versions || vm.is_being_removed || vm.is_disowned) return false;
+  const auto departure = vm.departing.find(page);
+  return from.in_pool() || (departure != vm.departing.end() && !departure->second.is_dropped);
 }
 
 class IndexWriter {

@@ -25,6 +25,7 @@ struct PageRef {
 struct Departure {
   std::optional<PageEntry> listed;  // The copy, while new catalogs list it.
   bool is_cancelled = false;
+  bool is_dropped = false;  // Later versions of the page have no copy.
 };
 
 struct VmState {

@@ -126,6 +126,8 @@ bool Ledger::admits(PoolNodeId node, const pb::LedgerCopy& copy) {
        std::ranges::any_of(open_root_heads(owner_, copy), is_lost) ||
        (bequeathed && fork_from(*bequeathed, {}, index_.start_state(), index_writer_.counter())));
   if (is_disk_old) on_superseded_(true);
+  if (bequeathed && !is_disk_old && Epoch{bequeathed->number().epoch()} <= epoch())
+    merge(bequeathed_, copy.bequest());
   // No successor need fence a witness that has drained, so its answer must renew no lease.
   return head && !is_disk_old && !speaks_for(copy.bequest(), copy.witness());
 }
@@ -208,8 +210,10 @@ Task<bool> Ledger::await_reach(Deadline change, Need need) {
       witnesses_.send_what_is_wanted();
     if (need.drops > 0) three_wanted_since_ = std::max(three_wanted_since_, root_since);
     review_root();
-    seems_in_reach({.drops = need.drops > 0, .leaves_pool = need.drops > 0}) ? timer.note_progress()
-                                                                             : timer.note_failure();
+    // No catalog can settle a drop before its commit, so a slow drive may be what fills the list.
+    const bool needs_room = need.drops > 0 && !index_.drops().has_uncommitted();
+    seems_in_reach({.drops = needs_room, .leaves_pool = need.drops > 0}) ? timer.note_progress()
+                                                                         : timer.note_failure();
     const Time end = timer.earliest_end(change);
     if (loop_.now() >= end) co_return false;
     co_await progress_.wait(std::min(end, loop_.now() + tuning::kRecordRetryDelay));
@@ -278,10 +282,11 @@ Task<bool> Ledger::await_catalog(const uint64_t& reached, Time deadline) {
 
 uint64_t Ledger::publish(const pb::Manifest& manifest) {
   if (wanted_.manifest == 0 || manifest.SerializeAsString() != sealed_manifest_.manifest()) {
-    sealed_manifest_ =
-        seal_manifest(owner_.secret, owner_.id, {epoch(), wanted_.manifest + 1}, manifest);
+    const uint64_t count =
+        std::max(wanted_.manifest + 1, catalogs_.made() << tuning::kManifestBitsPerCatalog);
+    sealed_manifest_ = seal_manifest(owner_.secret, owner_.id, {epoch(), count}, manifest);
     sign(machine_.signer, sealed_manifest_);
-    want(&LedgerMarks::manifest, wanted_.manifest + 1);
+    want(&LedgerMarks::manifest, count);
   }
   return wanted_.manifest;
 }

@@ -93,6 +93,8 @@ class Ledger {
   std::function<Task<std::string>(uint64_t restore)> on_restore;
   // Empty unless the shard owes a roll call since a restore, or another one is held up.
   std::string roll_call_waits_for() const;
+  // A new process has none either, but that is no news until it has asked in vain.
+  bool lacks_lease() const { return has_root_failed_ && !lease_.is_held(); }
   std::string lease_waits_for() const;  // If it has lapsed.
   bool awaits_order() const { return roll_call_ && roll_call_->needs_order; }
   void take_order();
@@ -129,6 +131,7 @@ class Ledger {
   Task<> root_loop();
   Task<Result<>> update_root();
   bool has_successor(const StoredRoot& stored) const;
+  bool has_gone_back(const StoredRoot& stored) const;
   bool owes_roll_call(const StoredRoot& stored) const;
   bool has_heard_pool(const pb::Era& era);
   pb::LedgerRoot make_root(const pb::LedgerRoot& former);
@@ -146,9 +149,10 @@ class Ledger {
   const OnSuperseded on_superseded_;
 
   CatalogMaker catalogs_;
-  pb::LedgerHead head_;
+  pb::LedgerHead head_ = blank_head(owner_);
   pb::SealedHead sealed_head_;
   pb::SealedManifest sealed_manifest_;
+  pb::Bequest bequeathed_;  // By drained witnesses that had no head of a successor.
   SentHeads sent_to_root_;
   std::map<PoolNodeId, SentHeads> sent_to_nodes_;
 
@@ -177,6 +181,7 @@ class Ledger {
   uint64_t root_updates_ended_ = 0;
   uint64_t root_updates_wanted_ = 0;
   bool has_root_failed_ = false;  // At the last attempt.
+  Time renumbered_at_ = Time::min();
   Time root_answered_at_ = Time::min();
 
   NoProgressTimer reach_timer_;

@@ -100,9 +100,10 @@ Task<Result<StoredRoot>> swap_root(Machine machine, const LedgerOwner& owner, St
 
 // The former boot is the last that the root does not name otherwise. So a clone that has been
 // refused stays so through a reboot of its successor, until that serves.
-void name_machine(pb::LedgerRoot& root, const pb::LedgerRoot& former, const HostMachine& machine) {
-  root.set_machine(std::to_underlying(machine.id));
-  root.set_boot(std::to_underlying(machine.boot));
+void name_machine(pb::LedgerRoot& root, const pb::LedgerRoot& former, const LedgerOwner& owner) {
+  root.set_machine(std::to_underlying(owner.machine.id));
+  root.set_hardware(std::to_underlying(owner.hardware));
+  root.set_boot(std::to_underlying(owner.machine.boot));
   root.clear_former_boot();
   for (const uint64_t boot : {former.former_boot(), former.head().boot(), former.boot()}) {
     if (boot != 0 && boot != root.boot() && boot != root.head().boot()) root.set_former_boot(boot);
@@ -116,11 +117,17 @@ bool is_former_boot(const pb::LedgerRoot& root, BootId boot) {
 
 Task<bool> claim_root(Machine machine, const LedgerOwner& owner, StoredRoot stored) {
   pb::LedgerRoot root = stored.root;
-  name_machine(root, stored.root, owner.machine);
+  name_machine(root, stored.root, owner);
   pb::RollCall roll_call = stored.record.roll_call();
   const Result<StoredRoot> swapped =
       co_await swap_root(machine, owner, std::move(stored), std::move(root), std::move(roll_call));
   co_return swapped.has_value();
+}
+
+pb::LedgerHead blank_head(const LedgerOwner& owner) {
+  pb::LedgerHead head;
+  head.set_hardware(std::to_underlying(owner.hardware));
+  return head;
 }
 
 pb::SealedHead seal_head(const LedgerOwner& owner, const pb::LedgerHead& head) {

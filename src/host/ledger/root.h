@@ -3,6 +3,7 @@
 // their place is translated here, and nowhere else.
 #pragma once
 
+#include "base/hardware_id.h"
 #include "format/ledger.pb.h"
 #include "io/machine.h"
 #include "registry/registry.h"
@@ -14,6 +15,7 @@ struct LedgerOwner {
   Bytes secret;
   HostMachine machine;
   bool has_pool = true;  // If so, an empty list of pool members proves nothing.
+  HardwareId hardware = HardwareId::unknown;
 };
 
 // One reading of etcd.
@@ -30,7 +32,7 @@ Task<Result<StoredRoot>> swap_root(Machine machine, const LedgerOwner& owner, St
                                    pb::LedgerRoot root, pb::RollCall roll_call);
 
 // Says in a root that follows `former` where the host now runs. It must have its head already.
-void name_machine(pb::LedgerRoot& root, const pb::LedgerRoot& former, const HostMachine& machine);
+void name_machine(pb::LedgerRoot& root, const pb::LedgerRoot& former, const LedgerOwner& owner);
 // Whether the root shows that another boot has come after this one.
 bool is_former_boot(const pb::LedgerRoot& root, BootId boot);
 // Names the owner's machine in the stored root, and changes nothing else. A start without an epoch
@@ -40,6 +42,7 @@ inline bool calls_for_rival(const pb::LedgerRoot& root, Epoch own, const HostMac
   return Epoch{root.epoch()} == own && BootId{root.boot()} != machine.boot;
 }
 
+pb::LedgerHead blank_head(const LedgerOwner& owner);
 pb::SealedHead seal_head(const LedgerOwner& owner, const pb::LedgerHead& head);
 // The head in a pool node's answer, or an empty one. Fails unless the host has written every part
 // of that answer, and the node then counts as silent.

@@ -6,6 +6,12 @@
 #include "registry/tuning.h"
 
 namespace tierswap {
+namespace {
+
+constexpr auto kMayBeReplaced =
+    "an operator: it has no pool, and etcd may have forgotten that it was replaced";
+
+}  // namespace
 
 void Ledger::begin_writing_root(std::optional<uint64_t> heard_era, std::vector<pb::Witness> heard) {
   heard_at_start_ = std::move(heard);
@@ -84,13 +90,33 @@ Task<Result<>> Ledger::update_root() {
   // Without a pool, only a successor's own daemon can show that etcd has forgotten it. So each
   // writes its root, which stops the earlier one, and goes on only if that has stood for a while.
   // No successor has served while the lease is held.
-  const bool awaits_rival = roll_call_ && is_without_pool() && !roll_call_->has_order &&
-                            !lease_.is_held() &&
-                            asked_at < roll_call_->began + tuning::kRivalAnswerTime;
+  const bool may_have_rival =
+      roll_call_ && is_without_pool() && !roll_call_->has_order && !lease_.is_held();
+  // ORDER_FOR_A_FORGOTTEN_SET: the successor may be down or cut off.
+  const bool needs_order = may_have_rival && has_gone_back(stored);
+  const bool awaits_rival =
+      needs_order || (may_have_rival && asked_at < roll_call_->began + tuning::kRivalAnswerTime);
   if (!awaits_rival) roll_call_.reset();
 
-  if (witnesses_.propose({epoch(), update_head()})) co_await save_sets();
-  const pb::LedgerRoot root = make_root(stored.root);
+  // A recovered disk must not hide an old etcd from the one that it stands in for.
+  if (is_without_pool() && !index_writer_.is_stand_in() &&
+      renumbered_at_ <= loop_.now() - tuning::kRenumberEmptySetAfter) {
+    renumbered_at_ = loop_.now();
+    witnesses_.propose_empty_set({epoch(), update_head()});
+  }
+  // After a change, each commit makes earlier copies of the disk look old. So an empty set is then
+  // saved only before a further change is answered, or as evidence.
+  const bool saves_empty_set = is_without_pool() &&
+                               (awaited_head_ > counted_head_ || needs_order) &&
+                               decode(index_.witness_sets().current().number()) <
+                                   decode(witnesses_.sets().current().number());
+  if (witnesses_.propose({epoch(), update_head()}) || saves_empty_set) co_await save_sets();
+  pb::LedgerRoot root = make_root(stored.root);
+  if (needs_order) {
+    *root.mutable_set() = stored.root.set();  // So that a restart finds the same.
+    roll_call_->needs_order = true;
+    roll_call_->waits_for = kMayBeReplaced;
+  }
   const uint64_t drops = index_.drops().last_that_fits();
   const uint64_t catalog = stored_catalog_;
   const pb::Era era = stored.era;
@@ -113,7 +139,7 @@ Task<Result<>> Ledger::update_root() {
   heard_era_.reset();
   if (witnesses_.sets().has_proposed()) {
     witnesses_.adopt_proposal();
-    scope_.spawn(save_sets());
+    if (!is_without_pool() || index_writer_.is_unchanged()) scope_.spawn(save_sets());
   }
   if (awaited_head_ > counted_head_) rare_path<"host: only etcd records a commit">();
   if (drops > counted_drops_) rare_path<"host: only etcd records a drop">();
@@ -137,11 +163,14 @@ bool Ledger::has_successor(const StoredRoot& stored) const {
   return incarnation_of(Epoch{root.epoch()}) >= incarnation_of(epoch()) || is_since_restore;
 }
 
-// An earlier set also shows that etcd has gone back, if nobody has announced that.
+// An earlier set shows that, also if nobody has announced it.
+bool Ledger::has_gone_back(const StoredRoot& stored) const {
+  return decode(stored.root.set().number()) < decode(witnesses_.sets().current().number());
+}
+
 bool Ledger::owes_roll_call(const StoredRoot& stored) const {
   if (heard_era_ == stored.era.id()) return false;
-  return !is_of_era(stored.record.roll_call(), stored.era) ||
-         decode(stored.root.set().number()) < decode(witnesses_.sets().current().number());
+  return !is_of_era(stored.record.roll_call(), stored.era) || has_gone_back(stored);
 }
 
 // etcd may have forgotten a successor. That has fenced two nodes, and left this daemon no majority.
@@ -154,19 +183,19 @@ bool Ledger::has_heard_pool(const pb::Era& era) {
   }
   RollCall& call = *roll_call_;
   const std::vector<PoolNodeId> unheard = witnesses_.unheard_since(call.began);
-  call.needs_order = false;
+  const bool needed_order = std::exchange(call.needs_order, false);
   if (call.has_order || witnesses_.marks_of(Quorum::roll_call).asked_at >= call.began) return true;
   if (is_without_pool()) {
     if (era.is_new_cluster() || index_.start_state().confirmed_after() == era.restore())
       return true;
-    call.waits_for =
-        "an operator: it has no pool, and etcd may have forgotten that it was replaced";
+    call.waits_for = kMayBeReplaced;
   } else if (links_.all().size() < 2 || !unheard.empty()) {
     call.waits_for = unheard.empty() ? "the pool nodes to start" : node_names(unheard);
     return false;
-  } else if (witnesses_.count_lost() < 2) {
+  } else if (witnesses_.count_lost(bequeathed_) < 2) {
     return true;
   } else {
+    if (!needed_order) witnesses_.read_again();  // They may have got a bequest since.
     call.waits_for =
         "an operator: etcd and two of its witnesses may have forgotten that it was replaced";
   }
@@ -205,7 +234,7 @@ pb::LedgerRoot Ledger::make_root(const pb::LedgerRoot& former) {
   update_head();
   pb::LedgerRoot root;
   root.set_epoch(index_.start_state().first_epoch());
-  name_machine(root, former, owner_.machine);
+  name_machine(root, former, owner_);
   root.set_issued_in(index_.start_state().confirmed_after());
   *root.mutable_set() = witnesses_.latest();
   *root.mutable_head() = head_;

@@ -20,6 +20,9 @@ constexpr Duration kHeadInterval = 750ms;
 // A daemon that runs and reaches etcd puts its root back within this time, even if a call to an
 // etcd that was down must time out first.
 constexpr Duration kRivalAnswerTime = 5s;
+// A host without a pool notices any etcd that has gone back by more than this from when it was last
+// in reach. It costs an idle one two writes to etcd each time.
+constexpr Duration kRenumberEmptySetAfter = 10s;
 // A roll call after a cold start usually takes one round trip, so only a longer one is reported.
 constexpr Duration kRollCallLateAfter = 5s;
 // A witness that answers pings gets this long, since its disk may be very slow.
@@ -42,6 +45,9 @@ constexpr size_t kCatalogHistoryParts = 16;
 // A longer update takes the connection for bulk data, so that no head or fault waits behind it.
 constexpr size_t kMaxUrgentCatalogBytes = 16 * kKiB;
 
+// A manifest's count has that of the last catalog above these bits, which orders the two. A run
+// makes neither 16 million manifests between two catalogs, nor a trillion catalogs.
+constexpr int kManifestBitsPerCatalog = 24;
 // A removal waits this long for a slow pool to store the manifest, which is half of what an
 // operator's command allows. It waits less while no majority of the nodes responds.
 constexpr Duration kManifestTimeout = 15s;

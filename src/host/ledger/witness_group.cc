@@ -15,6 +15,13 @@ const pb::Witness* find_in(const pb::WitnessSet& set, PoolNodeId node) {
   return found == set.witnesses().end() ? nullptr : &*found;
 }
 
+// BEQUEST_SHOWS_A_LATER_FENCE: a witness that was fenced beyond its head names no boot there.
+bool has_all_of(const pb::Bequest& bequest, const pb::Witness& named) {
+  return std::ranges::any_of(bequest.witnesses(), [&](const pb::Witness& it) {
+    return it.node() == named.node() && it.disk() == named.disk() && it.boot() != 0;
+  });
+}
+
 // Rendezvous hashing spreads the hosts evenly. The present witnesses come first.
 std::vector<Link> by_preference(const PoolLinks& links, const pb::WitnessSet& present) {
   std::vector<Link> sorted = links.all();
@@ -98,6 +105,10 @@ void WitnessGroup::send_what_is_wanted() {
   for (auto& [id, link] : nodes_) link.send_what_is_wanted();
 }
 
+void WitnessGroup::read_again() {
+  for (auto& [id, link] : nodes_) link.read_again();
+}
+
 // A witness that fails stays until another can take its place, so a set does not shrink to the few
 // nodes that a host happens to reach. One that drains stays only while the set needs two.
 std::optional<pb::WitnessSet> WitnessGroup::better_set() {
@@ -140,6 +151,11 @@ bool WitnessGroup::propose(Serial number) {
   return true;
 }
 
+void WitnessGroup::propose_empty_set(Serial number) {
+  sets_.clear_proposed();
+  *sets_.mutable_proposed()->mutable_number() = encode(number);
+}
+
 void WitnessGroup::adopt_proposal() {
   *sets_.mutable_current() = sets_.proposed();
   sets_.clear_proposed();
@@ -155,8 +171,9 @@ std::vector<PoolNodeId> WitnessGroup::unheard_since(BootTime since) const {
   return unheard;
 }
 
-size_t WitnessGroup::count_lost() const {
-  return std::ranges::count_if(sets_.current().witnesses(), [this](const pb::Witness& named) {
+size_t WitnessGroup::count_lost(const pb::Bequest& bequeathed) const {
+  return std::ranges::count_if(sets_.current().witnesses(), [&](const pb::Witness& named) {
+    if (has_all_of(bequeathed, named)) return false;
     const auto node = nodes_.find(PoolNodeId{named.node()});
     return node == nodes_.end() ||
            (node->second.witness() && node->second.witness()->disk() != named.disk());

@@ -33,8 +33,9 @@ class WitnessGroup {
 
   // The members that have not accepted the epoch since then.
   std::vector<PoolNodeId> unheard_since(BootTime since) const;
-  // The witnesses that have left the pool, or answer with another disk id.
-  size_t count_lost() const;
+  // The witnesses that have left the pool without a bequest, or answer with another disk id.
+  size_t count_lost(const pb::Bequest& bequeathed) const;
+  void read_again();
 
   const pb::HostChange::WitnessSets& sets() const { return sets_; }
   const pb::WitnessSet& latest() const {
@@ -43,6 +44,8 @@ class WitnessGroup {
   bool would_propose() { return better_set().has_value(); }
   // Returns whether there is a new proposal. It must be durable before etcd hears of it.
   bool propose(Serial number);
+  // For a host without a pool. No quorum depends on this one, so it need not be durable.
+  void propose_empty_set(Serial number);
   void adopt_proposal();
 
  private:

@@ -51,6 +51,11 @@ class WitnessLink {
   Duration failing_for();
 
   void send_what_is_wanted() { wanted_.notify(); }
+  // Has the node's copy checked as after a new connection.
+  void read_again() {
+    opened_on_.reset();
+    wanted_.notify();
+  }
 
  private:
   struct Lane {

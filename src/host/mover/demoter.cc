@@ -52,10 +52,21 @@ Demoter::Demoter(Loop& loop, Index& index, LocalLog& local, const PoolRoom& pool
       hand_(loop.random()) {
   // A slow call may be making room. Waiting for a permit is no progress if it ends in a refusal.
   local_.no_progress_timer().count_as_progress([this] {
-    return pool_room_.has_slow_call() ||
+    return pool_room_.has_slow_call() || awaits_repair() ||
            (uploader_.is_pool_busy() && !was_refused_ && !pool_room_.is_full());
   });
   scope_.spawn(demotion_loop());
+}
+
+// The other nodes keep room for a lost one's segments, garbage included, and that garbage can be
+// refilled only once repair has copied it. A pool that is really too small soon stops growing.
+bool Demoter::awaits_repair() {
+  const Time lost_at = pool_room_.last_loss();
+  if (lost_at == Time::min() || !pool_room_.is_reachable()) return false;
+  first_loss_ = std::min(first_loss_, lost_at);  // A node may fall silent again and again.
+  const uint64_t used = pool_room_.all_used_bytes();
+  return used > std::exchange(most_in_pool_, std::max(most_in_pool_, used)) ||
+         loop_.now() < first_loss_ + tuning::kRepairBeginsWithin;
 }
 
 // A page that comes back has one copy again. So that happens only for another host's sake, and not
@@ -243,6 +254,8 @@ Task<> Demoter::demote(Choice choice) {
   const bool had_candidates = !batch.records.empty();
   batch = {};
   if (written > 0) {
+    most_in_pool_ = 0;
+    first_loss_ = kNever;
     local_.no_progress_timer().note_progress();
   } else {
     note_failed_move();

@@ -40,6 +40,7 @@ class Demoter {
   };
   struct Candidate;
 
+  bool awaits_repair();
   Task<> demotion_loop();
   int64_t burst_reserve_bytes(double pool_free_share) const;
   int64_t storm_lead_bytes() const;
@@ -63,7 +64,9 @@ class Demoter {
   uint32_t
       hand_;  // The place of the last candidate among the closed extents, as a fraction of 2^32.
   bool is_hurried_ = false;
-  bool was_refused_ = false;  // The last upload, for lack of room.
+  bool was_refused_ = false;   // The last upload, for lack of room.
+  uint64_t most_in_pool_ = 0;  // That awaits_repair() has seen since the last demotion.
+  Time first_loss_ = kNever;   // Likewise.
   FadingSum chosen_bytes_{tuning::kDemotionRateTime};
   uint64_t leaving_bytes_ = 0;
   size_t extents_in_memory_ = 0;

@@ -32,15 +32,21 @@ Task<bool> Departures::complete(std::vector<CopiedRecord> copies) {
 
   // A change that began before that commit was applied has not seen the departure, but it has made
   // its page busy or different. Any later one cancels the departure.
-  bool lists_any = false;
-  for (const auto& [record, location] : copies) {
-    Departure* departure = find(record.ref);
-    if (!departure || departure->is_cancelled || !if_movable(index_, record)) continue;
-    index_.segments().mark_current(departure->listed.emplace(record.from.version, location));
-    lists_any = true;
-  }
-  const bool is_stored =
-      !lists_any || co_await ledger_.publish(loop_.now() + tuning::kDepartureTimeout);
+  const bool may_list = !is_blocked();
+  pb::HostChange unlisted;
+  std::erase_if(copies, [&](const CopiedRecord& it) {
+    const Departure* departure = find(it.record.ref);
+    if (may_list && departure && !departure->is_cancelled && if_movable(index_, it.record))
+      return false;
+    add_page(*unlisted.mutable_departures_ended(), it.record.ref);
+    return true;
+  });
+  // No catalog has ever listed those copies, so their departures end without the pool.
+  if (!unlisted.departures_ended().empty()) index_writer_.append(unlisted);
+  if (copies.empty()) co_return may_list || unlisted.departures_ended().empty();
+  for (const auto& [record, location] : copies)
+    index_.segments().mark_current(find(record.ref)->listed.emplace(record.from.version, location));
+  const bool is_stored = co_await ledger_.publish(loop_.now() + tuning::kDepartureTimeout);
 
   // The cleaner may have moved a record meanwhile, which leaves its version as it was.
   pb::HostChange ended;

@@ -239,11 +239,10 @@ Task<> Refiller::drop_outdated_copies(Serial name, const Summary& summary) {
 }
 
 Task<bool> Refiller::make_gaps_final() {
-  const Time deadline = loop_.now() + tuning::kRefillStepTimeout;
   Future<> later_commit = index_writer_.durable();
-  if (!co_await ledger_.publish(deadline)) co_return false;
+  if (!co_await ledger_.publish(loop_.now() + tuning::kRefillStepTimeout)) co_return false;
   co_await later_commit;
-  co_return co_await ledger_.record_in_pool(deadline);
+  co_return co_await ledger_.record_in_pool(loop_.now() + tuning::kRefillStepTimeout);
 }
 
 Task<bool> Refiller::fill(Target& target) {

@@ -8,6 +8,13 @@
 #include "io/yield_budget.h"
 
 namespace tierswap {
+namespace {
+
+uint64_t dead_bytes(const SegmentTable& segments) {
+  return segments.bytes() - segments.live_bytes();
+}
+
+}  // namespace
 
 Releaser::Releaser(Loop& loop, Index& index, IndexWriter& index_writer, PoolLinks& links,
                    const Uploader& uploader, Ledger& ledger, const Reclaimer& reclaimer)
@@ -30,7 +37,8 @@ Task<> Releaser::release_loop() {
     if (index_.segments().has_changes() && loop_.now() < last_round + tuning::kLazyCatalogInterval)
       continue;
     last_round = loop_.now();
-    if (reclaimer_.is_sparing() || !ledger_.has_published() || !ledger_.can_publish()) continue;
+    if (!may_release()) continue;
+    known_dead_bytes_ = dead_bytes(index_.segments());
     for (const Link& link : links_.all()) {
       if (link->is_up() && holders_[link->id()].next_round <= loop_.now())
         scope_.spawn(run_round(link));
@@ -38,9 +46,40 @@ Task<> Releaser::release_loop() {
   }
 }
 
+bool Releaser::may_release() const {
+  return !reclaimer_.is_sparing() && ledger_.has_published() && ledger_.can_publish();
+}
+
+bool Releaser::is_far_behind() {
+  const SegmentTable& segments = index_.segments();
+  known_dead_bytes_ = std::min(known_dead_bytes_, dead_bytes(segments));
+  return dead_bytes(segments) - known_dead_bytes_ >
+         segments.bytes() / tuning::kUnreleasedPartDivisor;
+}
+
+// A round that is under way may have passed these segments already, so another must follow it.
+Task<> Releaser::catch_up() {
+  if (!is_far_behind() || !may_release()) co_return;
+  known_dead_bytes_ = dead_bytes(index_.segments());
+  const uint64_t demand = ++demands_;
+  for (const Time end = loop_.now() + tuning::kMaxWaitForReleases;
+       loop_.now() < end && may_release();) {
+    bool is_served = true;
+    for (const Link& link : links_.all()) {
+      const Holder& holder = holders_[link->id()];
+      if (!link->is_up() || holder.served_demands >= demand) continue;
+      if (holder.next_round <= loop_.now()) scope_.spawn(run_round(link));
+      is_served &= holder.next_round != kNever;
+    }
+    if (is_served) break;
+    co_await round_ended_.wait(end);
+  }
+}
+
 Task<> Releaser::run_round(Link link) {
   Holder& holder = holders_[link->id()];
   holder.next_round = kNever;
+  const uint64_t demands = demands_;
   const uint64_t connection = link->writes.connections();
   if (std::exchange(holder.connection, connection) != connection) holder.told.clear();
   const std::vector<Due> due = co_await find_due(link);
@@ -51,6 +90,8 @@ Task<> Releaser::run_round(Link link) {
     goes_on = co_await send(link, batch);
   }
   holder.next_round = loop_.now() + (goes_on ? 0s : tuning::kReleaseRetryDelay);
+  holder.served_demands = demands;
+  round_ended_.notify();
 }
 
 // A later refill gets a generation that the release does not cover. Nothing else makes a slot of a

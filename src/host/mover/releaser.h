@@ -16,6 +16,10 @@ class Releaser {
   Releaser(Loop& loop, Index& index, IndexWriter& index_writer, PoolLinks& links,
            const Uploader& uploader, Ledger& ledger, const Reclaimer& reclaimer);
 
+  // For a free, before it is answered. If much has died since the last rounds, it waits briefly for
+  // the next, so that the room does not stay taken if the host stops at once.
+  Task<> catch_up();
+
  private:
   // What a holder has last been told of a segment.
   struct Told {
@@ -26,6 +30,7 @@ class Releaser {
     uint64_t connection = 0;  // On a later one, it may have an older disk.
     std::map<Serial, Told> told;
     Time next_round = Time::min();
+    uint64_t served_demands = 0;
   };
   struct Due {
     pb::Release release;
@@ -33,6 +38,8 @@ class Releaser {
   };
 
   Task<> release_loop();
+  bool is_far_behind();
+  bool may_release() const;
   Task<> run_round(Link link);
   Task<std::vector<Due>> find_due(Link link);
   bool is_due(const Segment& segment, const PoolLink& link) const;
@@ -47,6 +54,9 @@ class Releaser {
   Ledger& ledger_;
   const Reclaimer& reclaimer_;
   std::map<PoolNodeId, Holder> holders_;
+  uint64_t known_dead_bytes_ = 0;  // The least that were dead since the last rounds began.
+  uint64_t demands_ = 0;           // Counts the calls of catch_up() that have waited.
+  Signal round_ended_{loop_};
   Scope scope_;
 };
 

@@ -77,6 +77,8 @@ constexpr Duration kDemoterRetryDelay = 20ms;
 // A demotion is given up once attempts to store its catalog have failed for this long. That is time
 // enough to turn to other nodes. After a longer outage its copies may be gone.
 constexpr Duration kDepartureTimeout = 1s;
+// The pool waits 10 s for a silent node before it copies that one's segments.
+constexpr Duration kRepairBeginsWithin = 12s;
 
 // ---- The refiller ----
 
@@ -87,7 +89,8 @@ constexpr double kMinGapShare = 0.04;
 // A batch goes into the emptiest of this many segments, and into so many at most.
 constexpr uint64_t kRefillCandidates = 512;
 constexpr size_t kMaxRefillTargets = 16;
-// For reading the summaries, and for making the gaps final. The pages then go into a new segment.
+// For reading the summaries, and for each record that makes the gaps final. The pages then go into
+// a new segment.
 constexpr Duration kRefillStepTimeout = 300ms;
 // A segment that could not be refilled is skipped for this long, in which repair may mend it.
 constexpr Duration kRefillRetryDelay = 2s;
@@ -142,6 +145,10 @@ constexpr uint32_t kReleasedPartDivisor = 16;
 constexpr size_t kMaxReleasesPerRound = 4096;
 constexpr Duration kReleaseTimeout = 5s;
 constexpr Duration kReleaseRetryDelay = 3s;
+// Once this part of a host's pool bytes has died since the last round, a free waits for the next,
+// though only for so long. That is far less than the room which the promises leave spare.
+constexpr uint64_t kUnreleasedPartDivisor = 32;
+constexpr Duration kMaxWaitForReleases = 500ms;
 
 // ---- Promotion ----
 

@@ -28,13 +28,20 @@ Task<Result<std::vector<PackedPage>>> DiskPages::fetch(std::vector<PageNo> pages
   loop_.expect_requests();
   co_await read_quota_.take(pages.size());
   std::vector<Task<Result<SwappedIn>>> reads;
-  for (const PageNo page : pages) reads.push_back(backend_.space.swap_in(page, need));
+  for (const PageNo page : pages) reads.push_back(swap_in(page, need));
   std::vector<PackedPage> contents;
   for (Result<SwappedIn>& read : co_await gather(std::move(reads))) {
     if (!read) co_return fail(read);
     contents.push_back(std::move(read->contents));
   }
   co_return contents;
+}
+
+Task<Result<SwappedIn>> DiskPages::swap_in(PageNo page, Need need) {
+  const Time asked = loop_.now();
+  Result<SwappedIn> read = co_await backend_.space.swap_in(page, need);
+  if (read && loop_.now() - asked >= tuning::kNbdReadRecheckInterval) ++slow_pages_;
+  co_return read;
 }
 
 Task<Result<>> DiskPages::verify(PageRange pages) {
@@ -47,8 +54,8 @@ Task<Result<>> DiskPages::verify(PageRange pages) {
 // Reads as a prefetch, so that the policy does not count two uses. A failure is repeated as a real
 // read, because only those count a lost page in the metrics.
 Task<Result<>> DiskPages::verify_page(PageNo page) {
-  Result<SwappedIn> read = co_await backend_.space.swap_in(page, Need::prefetch);
-  if (!read) read = co_await backend_.space.swap_in(page, Need::read);
+  Result<SwappedIn> read = co_await swap_in(page, Need::prefetch);
+  if (!read) read = co_await swap_in(page, Need::read);
   if (!read) co_return fail(read);
   co_return Result<>();
 }

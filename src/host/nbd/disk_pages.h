@@ -3,6 +3,7 @@
 // SwapDisk owns it, and runs these tasks on that loop. Each takes at most one chunk of pages.
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "host/nbd/turn_quota.h"
@@ -34,6 +35,8 @@ class DiskPages {
   // Reads pages without keeping them, to learn whether a read will succeed.
   Task<Result<>> verify(PageRange pages);
   Task<> note_reads(ReadReport report);
+  // How many pages have arrived after a long wait. Any thread may ask.
+  uint64_t slow_pages() const { return slow_pages_; }
 
   // The caller keeps changes to one page from overlapping. A page of zeros has no record, and is
   // freed. After a failure, some of the pages may have changed.
@@ -42,6 +45,7 @@ class DiskPages {
   Task<Result<>> free(PageRange pages, Time arrived, OnTimeout on_timeout);
 
  private:
+  Task<Result<SwappedIn>> swap_in(PageNo page, Need need);
   Task<Result<>> verify_page(PageNo page);
   Task<Result<>> store_page(SealedPage& page, Time arrived, OnTimeout on_timeout);
   Task<bool> should_try_again(Code failure, OnTimeout on_timeout);
@@ -54,6 +58,7 @@ class DiskPages {
   Time last_refusal_ = Time::min();
   uint64_t stores_begun_ = 0;
   uint64_t stores_ended_ = 0;
+  std::atomic<uint64_t> slow_pages_ = 0;
   TurnQuota read_quota_;
   TurnQuota write_quota_;
   std::deque<PageNo> to_prefetch_;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <span>
 #include <vector>
 
 #include "attach/copy_guard.h"
@@ -14,8 +15,9 @@ namespace {
 using attach::CopyState;
 using Interval = boost::icl::interval<uint64_t>;
 
-// The file of progress is an array of these. It is written in place and never cut short: a range
-// that is left over from an earlier write has been copied too.
+// The file of progress is an array of these. Each change adds one, and now and then the merged
+// ranges are written over its start. It is never cut short: a range that is left over has been
+// copied too.
 struct Range {
   uint64_t first = 0;
   uint64_t end = 0;
@@ -28,49 +30,70 @@ Result<> IncomingCopy::refresh() {
   if (!state) return fail(state);
   incomplete_ = *state != CopyState::complete && *state != CopyState::lost;
   if (!incomplete_) return {};
+  has_guest_arrived_ = false;
   if (*state == CopyState::incomplete) return load();
   copied_.clear();
+  saved_ranges_ = 0;
   ::unlink(attach::progress_path(socket_).c_str());
   return attach::write_guard(socket_, CopyState::incomplete);
+}
+
+bool IncomingCopy::has_guest_arrived() {
+  if (!has_guest_arrived_ && !incomplete_)
+    has_guest_arrived_ = !attach::is_marked_arriving(socket_);
+  return has_guest_arrived_;
 }
 
 Result<> IncomingCopy::load() {
   const std::string path = attach::progress_path(socket_);
   const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
   if (!file && errno == ENOENT) return {};
+  if (!file) return fail_errno("cannot open " + path);
   std::vector<Range> ranges(tuning::kNbdMaxCopiedRanges);
-  if (!file || ::read(file.get(), ranges.data(), ranges.size() * sizeof(Range)) < 0) {
-    return fail_errno("cannot read " + path);
+  while (const ssize_t length = ::read(file.get(), ranges.data(), ranges.size() * sizeof(Range))) {
+    if (length < 0) return fail_errno("cannot read " + path);
+    for (const auto [first, end] : std::span(ranges).first(length / sizeof(Range)))
+      copied_.add(Interval::right_open(first, end));
   }
-  for (const auto [first, end] : ranges) copied_.add(Interval::right_open(first, end));
   return {};
 }
 
-Result<> IncomingCopy::save() const {
+Result<> IncomingCopy::save(uint64_t offset, uint64_t length) {
   std::vector<Range> ranges;
-  for (const auto& range : copied_) ranges.push_back({range.lower(), range.upper()});
+  if (saved_ranges_ > 0 && saved_ranges_ < 2 * copied_.iterative_size()) {
+    ranges.push_back({offset, offset + length});
+  } else {
+    saved_ranges_ = 0;
+    for (const auto& range : copied_) ranges.push_back({range.lower(), range.upper()});
+  }
+  const auto position = static_cast<off_t>(saved_ranges_ * sizeof(Range));
+  saved_ranges_ += ranges.size();
   const std::string path = attach::progress_path(socket_);
   const Fd file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   const size_t bytes = ranges.size() * sizeof(Range);
-  if (file && std::cmp_equal(::write(file.get(), ranges.data(), bytes), bytes)) return {};
+  if (file && std::cmp_equal(::pwrite(file.get(), ranges.data(), bytes, position), bytes))
+    return {};
   return fail_errno("cannot write " + path);
 }
 
 Result<> IncomingCopy::add(uint64_t offset, uint64_t length) {
   const auto range = Interval::right_open(offset, offset + length);
   copied_.add(range);
-  const Result<> noted = note_progress();
+  const Result<> noted = note_progress(offset, length);
   if (noted) return {};
   // The file may list a part of the range. Removing it takes neither room nor a descriptor.
   copied_.subtract(range);
+  saved_ranges_ = 0;
   ::unlink(attach::progress_path(socket_).c_str());
   return noted;
 }
 
-Result<> IncomingCopy::note_progress() {
-  if (copied_.iterative_size() > tuning::kNbdMaxCopiedRanges)
+Result<> IncomingCopy::note_progress(uint64_t offset, uint64_t length) {
+  if (copied_.iterative_size() >
+      std::max(tuning::kNbdMaxCopiedRanges, disk_bytes_ / tuning::kNbdCopiedClusterBytes))
     return fail(Code::io, "the copy of the disk is in too many pieces");
-  if (!boost::icl::contains(copied_, Interval::right_open(0, disk_bytes_))) return save();
+  if (!boost::icl::contains(copied_, Interval::right_open(0, disk_bytes_)))
+    return save(offset, length);
   const Result<> marked = attach::write_guard(socket_, CopyState::complete);
   incomplete_ = !marked;
   return marked;

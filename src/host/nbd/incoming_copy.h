@@ -21,6 +21,8 @@ class IncomingCopy {
   Result<> refresh();
 
   bool is_incomplete() const { return incomplete_; }
+  // The source goes on copying what its guest changes until then.
+  bool has_guest_arrived();
 
   // Call it once a change is durable, and before it is acknowledged. If it fails, so must the
   // change, and with it the migration. The range then counts as not copied, so that nobody reads
@@ -31,14 +33,16 @@ class IncomingCopy {
 
  private:
   Result<> load();
-  Result<> save() const;
+  Result<> save(uint64_t offset, uint64_t length);
   Result<> add(uint64_t offset, uint64_t length);
-  Result<> note_progress();
+  Result<> note_progress(uint64_t offset, uint64_t length);
 
   std::string socket_;
   uint64_t disk_bytes_;
   bool incomplete_ = false;
+  bool has_guest_arrived_ = false;
   boost::icl::interval_set<uint64_t> copied_;
+  size_t saved_ranges_ = 0;  // So many at the start of the file cover `copied_`, unless zero.
 };
 
 }  // namespace tierswap::nbd

@@ -72,12 +72,17 @@ class Export final : public NbdExport {
     }
   }
 
-  // Closes a connection that is still in its handshake, so that idle ones cannot keep clients out.
-  // A process that would be refused gets no room, or it could break every handshake of the holder.
+  // Waits for the session of a client that has hung up. Otherwise it closes a connection that is
+  // still in its handshake, so that idle ones cannot keep clients out. A process that would be
+  // refused gets no room, or it could break every handshake of the holder.
   Task<bool> make_room(ClientProcess process) {
     const bool may_open = mode_.check_disk_client(process, DiskClients::Role::tool) ||
                           mode_.check_disk_client(process, DiskClients::Role::hypervisor);
-    if (negotiating_.empty() || !may_open) co_return false;
+    if (!may_open) co_return false;
+    while (connections_ >= kMaxSessions && mode_.disk_clients().is_any_leaving())
+      co_await shard_.sleep(tuning::kNbdLeavingPollInterval);
+    if (connections_ < kMaxSessions) co_return true;
+    if (negotiating_.empty()) co_return false;
     negotiating_.front()->hang_up();
     while (connections_ >= kMaxSessions) co_await shard_.yield();
     co_return true;

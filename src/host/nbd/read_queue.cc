@@ -18,9 +18,12 @@ uint64_t first_chunk_of(uint64_t offset, uint64_t length) {
 Task<> ReadQueue::add(Read read) {
   Budget::Account& account = accounts_.ready;
   const std::optional<PageNo> unreadable = disk_.first_unreadable(read.offset, read.length);
-  const uint64_t cost = unreadable ? tuning::kNbdMinChargeBytes : cost_of(read);
+  const bool must_wait =
+      unreadable || (loop_.now() < shared_.slow_until &&
+                     disk_.needs_pool(read.offset, first_chunk_of(read.offset, read.length)));
+  const uint64_t cost = must_wait ? tuning::kNbdMinChargeBytes : cost_of(read);
   while (!account.can_start(cost)) co_await account.wait_for_change();
-  if (!unreadable) co_return start(read, false);
+  if (!must_wait) co_return start(read, false);
   read.awaited = unreadable;
   park(read, Charge(account, cost));
 }
@@ -37,18 +40,22 @@ Task<> ReadQueue::serve(Read read, Charge charge, bool is_retry) {
   Progress progress(loop_);
   Scope attempting;
   attempting.spawn(attempt(read, charge, progress));
-  for (int rechecks = 1; !progress.status; ++rechecks) {
+  for (int rechecks = 1, own_rechecks = 1; !progress.status; ++rechecks, ++own_rechecks) {
     const uint64_t bytes_before = progress.bytes;
+    const uint64_t slow_pages_before = disk_.slow_pages();
     co_await progress.ended.wait_for(is_retry ? tuning::kNbdParkedRetryTimeout
                                               : tuning::kNbdReadRecheckInterval);
     if (progress.status || progress.bytes > bytes_before) {
-      rechecks = 0;
+      rechecks = own_rechecks = 0;
       continue;
     }
     read.awaited = disk_.first_unreadable(read.offset, read.length);
-    if (!disk_.has_lease()) rechecks = 0;
+    if (!disk_.has_lease()) rechecks = own_rechecks = 0;
+    if (disk_.slow_pages() > slow_pages_before) rechecks = 0;
     const bool is_stuck = !is_retry && rechecks >= tuning::kNbdRechecksBeforeParking;
     if (read.awaited || is_stuck) co_return park(read, std::move(charge));
+    if (!is_retry && own_rechecks >= tuning::kNbdRechecksBeforeParking)
+      shared_.slow_until = loop_.now() + 2 * tuning::kNbdReadRecheckInterval;
   }
   if (!is_long || progress.status != Status::ok) co_return;
   // A long reply holds back the connection's others, so it must not begin if a page that was

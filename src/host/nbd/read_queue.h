@@ -5,8 +5,9 @@
 // It starts again when its page seems readable. That is only an estimate, so a few parked reads at
 // a time are also retried, under a small budget of their own. A read that makes no progress for
 // no known reason is parked and retried in the same way. One that is only slow is not: it would
-// lose its work, and so keep a slow loop busy for ever. Nor is one that waits for the lease, since
-// no other read could go on in its place.
+// lose its work, and so keep a slow loop busy for ever. A read counts as slow while the pages of
+// other slow ones keep arriving, since it may queue behind those for a pool node's drive. Nor is
+// one parked that waits for the lease, since no other read could go on in its place.
 //
 // A reply's header, which is sent first, says whether the read worked. So a read that is too long
 // for its budget reads its pages twice: once to verify them, and then a chunk at a time as the
@@ -26,6 +27,8 @@ class ReadQueue {
     Budget ready;
     Budget retried;
     uint32_t parked = 0;
+    Time slow_until =
+        Time::min();  // Slow reads hold the budget, so new ones of pool pages are parked.
   };
   // One connection's accounts. They outlive its socket, whose unsent replies are charged to them.
   struct Accounts {

@@ -48,7 +48,7 @@ class Session {
   bool may_change();
   bool may_read(const Request& read);
   OnTimeout on_timeout() const;
-  bool has_running_guest() const { return is_hypervisor_ && !shared_.copy.is_incomplete(); }
+  bool has_running_guest() const { return is_hypervisor_ && shared_.copy.has_guest_arrived(); }
   void note_failure(uint64_t offset);
   void answer(const Request& request, Status status, Charge charge);
 

@@ -50,6 +50,14 @@ Task<Result<>> SwapDisk::read(uint64_t offset, std::span<char> into) {
   co_return Result<>();
 }
 
+bool SwapDisk::needs_pool(uint64_t offset, uint64_t length) const {
+  const PageRange pages = pages_touched(offset, length);
+  for (PageNo page = pages.first; page < pages.end(); ++page) {
+    if (backend_.direct.locate(page).tier == Tier::pool) return true;
+  }
+  return false;
+}
+
 Task<> SwapDisk::await_lease() { co_await shard_.call(backend_.lease.await_held()); }
 
 Task<Result<std::vector<SwapDisk::PageRead>>> SwapDisk::read_pages(PageRange pages) {

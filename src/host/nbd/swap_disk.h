@@ -80,7 +80,9 @@ class SwapDisk {
   Task<Result<>> verify(uint64_t offset, uint64_t length);
   // The first page of a range whose read would have to wait for an unreachable pool.
   std::optional<PageNo> first_unreadable(uint64_t offset, uint64_t length) const;
+  bool needs_pool(uint64_t offset, uint64_t length) const;
   bool is_readable(PageNo page) const { return backend_.hints.is_readable(page); }
+  uint64_t slow_pages() const { return pages_.slow_pages(); }
   bool has_lease() const { return backend_.lease.is_held(); }
 
   // `data` is at most one chunk. It is copied as the task starts.

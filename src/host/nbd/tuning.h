@@ -89,8 +89,10 @@ constexpr size_t kNbdParkedChecksPerTurn = 256;
 // the write timeout, so this matters only if that is short.
 constexpr Duration kNbdChangeRetryDelay = 100ms;
 
-// How many separate ranges of an incoming copy are remembered. QEMU copies a disk in order, with 16
-// requests in flight. A change that would make one more fails.
+// How many separate ranges of an incoming copy are remembered: one for each of the mirror's
+// clusters, since it may pass the guest's writes on at once, or this many on a small disk. A change
+// that would make one more fails.
+constexpr uint64_t kNbdCopiedClusterBytes = 64 * kKiB;
 constexpr size_t kNbdMaxCopiedRanges = 1024;
 
 // How often a new client looks whether the session of another user's hypervisor, which has hung up,

@@ -63,8 +63,13 @@ uint32_t EvictionThrottle::max_spare() const {
   return std::clamp<int64_t>(quota_slack() - frames_.window(), 0, max_spare_at(frames_.limit()));
 }
 
+// The headroom may take an eighth of the limit too, so a copy costs a guest a quarter of its
+// resident pages at most. But a tiny guest must still have a frame for each batch.
 uint32_t EvictionThrottle::max_stream_window() const {
-  return std::clamp<int64_t>(quota_slack() / 2, 0, max_spare_at(frames_.limit()));
+  const uint32_t limit = frames_.limit();
+  const uint32_t most =
+      std::clamp(tuning::kLiveStreamBatches + 1, max_spare_at(limit / 2), max_spare_at(limit));
+  return std::clamp<int64_t>(quota_slack() / 2, 0, most);
 }
 
 int64_t EvictionThrottle::low_watermark() const {

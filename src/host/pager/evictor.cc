@@ -153,6 +153,7 @@ void Evictor::settle(std::span<Victim> victims, Time chosen) {
     const bool was_spared = victim.outcome == Victim::Outcome::touched;
     spare_credit_ = std::min(spare_credit_ + (was_spared ? -1 : tuning::kSparesPerEviction),
                              tuning::kMaxSpareCredit);
+    if (!was_spared) count_pinned(victim);
     if (try_settle_without_write(victim)) continue;
     if (victim.outcome == Victim::Outcome::unchanged) {  // Its stored copy differs or is gone.
       victim.sealed = writer_.seal(victim.page, std::move(victim.sealed.contents), loop_.random());
@@ -162,6 +163,16 @@ void Evictor::settle(std::span<Victim> victims, Time chosen) {
   start_write(std::move(local), chosen);
   start_write(std::move(in_pool), chosen);
   on_frames_changed_();
+}
+
+// Whoever has pinned every frame may be waiting for one more before it lets go.
+void Evictor::count_pinned(const Victim& victim) {
+  pinned_in_a_row_ = victim.outcome == Victim::Outcome::pinned ? pinned_in_a_row_ + 1 : 0;
+  if (pinned_in_a_row_ == 1) pinned_since_ = loop_.now();
+  if (pinned_in_a_row_ <= frames_.held() || loop_.now() < pinned_since_ + tuning::kAllPinnedTime)
+    return;
+  pinned_in_a_row_ = 1;  // The next round waits only for its lap.
+  if (frames_.vacant() <= 0) frames_.allow_overdraft();
 }
 
 // Passing over the pages that are mapped also spares the guest's cores a TLB shootdown for each.
@@ -191,7 +202,8 @@ void Evictor::take_snapshots(std::span<Victim> victims, std::span<const PageNo> 
   for (const PageRange run : runs_of(idle)) {
     const bool is_protected = memory_.protect(run);
     for (Victim& victim : victims_in(run)) {
-      victim.outcome = Victim::Outcome::failed;
+      // A pinned huge page cannot be split, and so not protected.
+      victim.outcome = is_protected ? Victim::Outcome::failed : Victim::Outcome::pinned;
       if (is_protected) are_protected.push_back(victim.page);
     }
   }
@@ -206,7 +218,7 @@ void Evictor::take_snapshots(std::span<Victim> victims, std::span<const PageNo> 
       ++i;
     }
   }
-  for (const PageNo page : pinned) victims_in({page, 1})[0].outcome = Victim::Outcome::failed;
+  for (const PageNo page : pinned) victims_in({page, 1})[0].outcome = Victim::Outcome::pinned;
 }
 
 void Evictor::take_snapshot(Victim& victim, ByteView bytes, uint32_t salt) const {
@@ -227,7 +239,8 @@ void Evictor::take_snapshot(Victim& victim, ByteView bytes, uint32_t salt) const
 bool Evictor::try_settle_without_write(const Victim& victim) {
   using enum Victim::Outcome;
   const PageNo page = victim.page;
-  if (frames_.state(page) != PageState::outgoing || victim.outcome == failed) {
+  if (frames_.state(page) != PageState::outgoing || victim.outcome == failed ||
+      victim.outcome == pinned) {
     cancel(page);
   } else if (victim.outcome == touched) {
     frames_.spare(page);

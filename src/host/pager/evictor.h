@@ -44,7 +44,7 @@ class Evictor {
 
  private:
   struct Victim {
-    enum class Outcome : uint8_t { touched, failed, zeros, unchanged, changed };
+    enum class Outcome : uint8_t { touched, failed, pinned, zeros, unchanged, changed };
 
     PageNo page;
     Origin origin;
@@ -73,6 +73,7 @@ class Evictor {
   void check_local_copies(std::span<Victim> victims) const;
   Task<> check_pool_copies(std::span<Victim> victims);
   void settle(std::span<Victim> victims, Time chosen);
+  void count_pinned(const Victim& victim);
   bool try_settle_without_write(const Victim& victim);
   void start_write(std::vector<SealedPage> pages, Time chosen);
   Task<> store(std::vector<SealedPage>& pages, Time chosen);
@@ -105,6 +106,8 @@ class Evictor {
   uint32_t batches_on_workers_ = 0;
   Time last_progress_;
   Time resume_at_;
+  uint64_t pinned_in_a_row_ = 0;
+  Time pinned_since_;
   std::vector<PageNo> to_discard_;
   // Their snapshots. Freeing those took a sixth of a busy loop, so the next discard's worker does.
   std::vector<SealedPage> to_free_;

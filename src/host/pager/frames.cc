@@ -61,6 +61,7 @@ int64_t Frames::most_held() const {
 
 void Frames::set_limit(uint32_t limit) {
   vacant_ += int64_t{limit} - std::exchange(limit_, limit);
+  if (vacant_ > 0) overdraft_ = allowed_excess_ = 0;
   shrink_credits_ = -int64_t{leaving_};  // Those pages may have gone before the change.
 }
 
@@ -106,10 +107,21 @@ void Frames::cancel_fetching(PageNo page) { states_[page] = PageState::absent; }
 // arriving or leaving hold frames, but may not be present.
 bool Frames::try_take_frame(int64_t reserve) {
   if (try_take_vacant(reserve)) return true;
+  if (reserve == 0 && overdraft_ > 0) {
+    --overdraft_;
+    --vacant_;
+    return true;
+  }
   if (reserve > 0 || shrink_credits_ < 2 || vacant_ + leaving_ + arriving_ >= 0) return false;
   shrink_credits_ -= 2;
   --vacant_;
   return true;
+}
+
+// Many callers share the frames, and none may get enough. So each round doubles the excess.
+void Frames::allow_overdraft() {
+  overdraft_ = std::max<int64_t>(tuning::kMinOverdraftFrames, -vacant_);
+  allowed_excess_ = overdraft_ - vacant_;
 }
 
 void Frames::arrive(PageNo page, Need need, const Origin& origin, Duration took) {
@@ -218,6 +230,7 @@ void Frames::begin_leaving(PageNo page, Version saved) {
 }
 
 void Frames::vacate(PageNo page) {
+  if (vacant_ >= 0) overdraft_ = allowed_excess_ = 0;
   ensure(state(page) == PageState::leaving, "only a leaving page gives up its frame");
   --leaving_;
   states_[page] = PageState::absent;

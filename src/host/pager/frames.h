@@ -88,6 +88,10 @@ class Frames {
   // For a fetching page. It succeeds if more than `reserve` frames are vacant. A guest above its
   // limit also gets one frame back for every two that it gives up, so it runs while it shrinks.
   bool try_take_frame(int64_t reserve);
+  // For a guest whose frames are all pinned. Its next faults get frames beyond its limit.
+  void allow_overdraft();
+  // How far beyond, at most. Zero once it is within its limit again.
+  int64_t allowed_excess() const { return allowed_excess_; }
   void return_frame() { ++vacant_; }
   // For an arriving page, or a fetching one that has got its frame.
   void arrive(PageNo page, Need need, const Origin& origin, Duration took);
@@ -166,6 +170,8 @@ class Frames {
   std::deque<PageNo> cold_;
   std::vector<bool> is_in_cold_;
   uint32_t expected_hot_ = 0;
+  int64_t allowed_excess_ = 0;
+  int64_t overdraft_ = 0;       // The frames that it may still take.
   int64_t shrink_credits_ = 0;  // Frames lost while above the limit, less two for each one gained.
 };
 

@@ -121,6 +121,7 @@ void LimitKeeper::move_limit_to(int64_t pages) {
 // A guest that faults as fast as it can would never have frames to spare. So it also repays half of
 // those that have just been vacated.
 void LimitKeeper::repay() {
+  membership_->set_overdraft(frames_.allowed_excess());
   if (owed() > 0) {
     const int64_t vacated = frames_.vacant() - vacant_at_last_repayment_;
     frames_.give_up(std::min<int64_t>(owed(), std::max(frames_to_spare(), vacated / 2)));

@@ -1,10 +1,10 @@
 #include "host/pager/linux_guest_memory.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <atomic>
@@ -28,16 +28,17 @@ void for_each_part(PageRange pages, auto visit) {
     visit(PageRange{first, std::min(range_around(first).end(), pages.end()) - first});
 }
 
-pid_t process_of(const Fd& socket) {
+pid_t process_of(const LinuxGuestMemory::Link& link) {
+  if (link.process != 0) return link.process;
   ucred peer{};
   socklen_t length = sizeof peer;
-  ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &length);
+  ::getsockopt(link.socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &length);
   return peer.pid;
 }
 
-Fd open_process_of(const Fd& socket) {
-  return Fd(::open(fmt::format("/proc/{}", process_of(socket)).c_str(),
-                   O_PATH | O_DIRECTORY | O_CLOEXEC));
+Fd open_process_of(const LinuxGuestMemory::Link& link) {
+  return Fd(
+      ::open(fmt::format("/proc/{}", process_of(link)).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
 }
 
 // The kernel visits every page, which takes a quarter of a second for 10 GiB.
@@ -225,9 +226,9 @@ LinuxGuestMemory::LinuxGuestMemory(Link link, std::string name, Fd memory, Userf
       memory_(std::move(memory)),
       faults_(std::move(faults)),
       state_(std::move(state)),
-      process_(open_process_of(link_.socket)),
+      process_(open_process_of(link_)),
       pagemap_(::openat(process_.get(), "pagemap", O_RDONLY | O_CLOEXEC)),
-      huge_pages_(memory_, faults_, this->state().collapse, process_of(link_.socket)),
+      huge_pages_(memory_, faults_, this->state().collapse, process_of(link_)),
       seems_small_(divide_up(pages(), kPagesPerHugePage)) {
   if (pagemap_) return;
   spdlog::warn(
@@ -253,6 +254,17 @@ void LinuxGuestMemory::observe(Observer* observer) {
   } catch (const std::system_error& error) {
     make_wait(fmt::format("the daemon is at its limit on threads or open files: {}", error.what()));
   }
+}
+
+// A guest that has hung up may have unplugged this memory. It maps the next block there only after
+// the shard's loop has given that a VM, and so after this. If it attaches again instead, the next
+// pager takes over as after a crash.
+bool LinuxGuestMemory::try_end_reports() {
+  if (pollfd state{.fd = link_.socket.get()}; ::poll(&state, 1, 0) > 0) {
+    stopped_ = true;
+    faults_.leave_region();
+  }
+  return !fault_thread_ || fault_thread_->try_stop();
 }
 
 // The guest keeps its pages, and attaches again at once, so this is not logged each time.
@@ -328,7 +340,7 @@ std::optional<std::vector<PageRange>> LinuxGuestMemory::present_by_flags() const
       bits &= bits + bit_of(start);  // The carry clears the lowest run.
     }
   }
-  if (std::cmp_not_equal(present_pages(), count)) return std::nullopt;
+  if (std::cmp_not_equal(count_pages(memory_), count)) return std::nullopt;
   return runs;
 }
 
@@ -356,6 +368,13 @@ bool LinuxGuestMemory::protect(PageRange pages) {
     are_small &= seems_small_[part.first / kPagesPerHugePage] || while_split(part.first, [] {});
   });
   return are_small && faults_.set_protected(pages, true);
+}
+
+// A page also seems pinned if khugepaged has collapsed its range. The next protect() splits that.
+std::vector<PageNo> LinuxGuestMemory::pinned(std::span<const PageNo> pages) {
+  std::vector<PageNo> found = pins_.find(pages);
+  for (const PageNo page : found) seems_small_[page / kPagesPerHugePage] = false;
+  return found;
 }
 
 // If that fails, a store faults again, and so has it tried again.
@@ -480,14 +499,8 @@ void LinuxGuestMemory::set_saved(PageNo page, bool saved) {
 void LinuxGuestMemory::note_limit(uint32_t pages) {
   state().noted_limit_plus_one = pages + 1;
   if (reported_limit_ == pages) return;
-  const uint32_t most = std::max<int64_t>(pages, present_pages());
+  const uint32_t most = std::max<int64_t>(pages, count_pages(memory_));
   if (std::exchange(reported_limit_, most) != most) link_.on_limit(most);
-}
-
-int64_t LinuxGuestMemory::present_pages() const {
-  struct stat about{};
-  ::fstat(memory_.get(), &about);
-  return about.st_blocks * S_BLKSIZE / int64_t{kPageSize};
 }
 
 std::optional<uint32_t> LinuxGuestMemory::noted_limit() const {

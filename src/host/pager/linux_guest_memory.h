@@ -35,6 +35,7 @@ class LinuxGuestMemory final : public GuestMemory {
     const Fd& socket;
     Watch& watch;
     std::function<void(int64_t)> on_limit;  // With the most pages that the guest may now hold.
+    pid_t process = 0;                      // The guest's, if that is not the socket's peer.
   };
 
   // Checks all that the guest sent, and that its pager state is blank or belongs to this VM.
@@ -49,7 +50,7 @@ class LinuxGuestMemory final : public GuestMemory {
 
   uint32_t pages() const override { return faults_.pages(); }
   void observe(Observer* observer) override;
-  bool try_end_reports() override { return !fault_thread_ || fault_thread_->try_stop(); }
+  bool try_end_reports() override;
   bool is_bulk(const Fault& fault) override { return bulk_faults_.includes(fault); }
   Task<PageRange> next_free() override;
   void finish_free() override;
@@ -65,7 +66,7 @@ class LinuxGuestMemory final : public GuestMemory {
   bool protect(PageRange pages) override;
   void unprotect(PageRange pages) override;
   void wake(PageRange pages) override { faults_.wake(pages); }
-  std::vector<PageNo> pinned(std::span<const PageNo> pages) override { return pins_.find(pages); }
+  std::vector<PageNo> pinned(std::span<const PageNo> pages) override;
   Bytes read(PageRange pages) const override;
   std::vector<PageNo> discard(PageRange pages) override;
   Result<uint32_t> pages_per_huge_page() const override;
@@ -141,7 +142,6 @@ class LinuxGuestMemory final : public GuestMemory {
   void punch(PageRange pages);
   void zero(PageNo page);
   std::optional<std::vector<PageRange>> present_by_flags() const;
-  int64_t present_pages() const;
   void log_wait(const std::string& reason) const;
   // Hangs up, so that the guest attaches again. stop() does only this for `no_space`.
   void make_wait(const std::string& reason);

@@ -10,10 +10,13 @@
 
 #include "base/deferred.h"
 #include "base/size.h"
+#include "host/pager/guest_terms.h"
 #include "host/pager/hot_pages.h"
 #include "host/pager/linux_guest_memory.h"
 #include "host/pager/pager.h"
+#include "host/pager/stopped_guest.h"
 #include "host/pager/tuning.h"
+#include "host/swap/tuning.h"
 #include "io/linux/unix_listener.h"
 #include "io/signal.h"
 
@@ -43,10 +46,18 @@ void fit_to_quota(LinuxGuestMemory& memory, const pb::VmSpec& vm) {
   memory.set_limits(limits);
 }
 
+// Those of a start that has failed may be left. A guest's hello has its launcher's entitlement.
+bool are_for(const LinuxGuestMemory& memory, const pb::GuestTerms& terms) {
+  const uint64_t pages = terms.limits().resident_bytes() / kPageSize;
+  return std::min<uint64_t>(pages, memory.pages()) == memory.limits().entitlement;
+}
+
+enum class Paging : uint8_t { on, ending, ended };
+
 // The lock file is empty unless the swap space may hold a guest's pages. So while a guest lives, a
 // non-empty file shows that the VM is memory, even if `is_memory` was lost with the host's disk.
-// It holds the guest's minimum, which the next daemon reserves until the guest attaches again, and
-// then the most pages that the guest can be holding.
+// It holds the guest's minimum, which the next daemon reserves until the guest attaches again, then
+// the most pages that the guest can be holding, and then how far it has been unpaged.
 class Endpoint final : public MemoryEndpoint {
  public:
   Endpoint(LinuxLoop& loop, MemoryBackend backend, VmMode& mode,
@@ -62,13 +73,22 @@ class Endpoint final : public MemoryEndpoint {
     if (had_guest) mode_.recall_as_memory();
     if (int64_t pages = 0; ::pread(lock_.get(), &pages, sizeof pages, 0) == sizeof pages)
       reservation_.set(pages);
+    std::ignore = ::pread(lock_.get(), &paging_, sizeof paging_, 2 * sizeof(int64_t));
     if (had_guest || (mode_.is_memory() && backend_.space.used_pages() > 0)) {
       releasing_.emplace().spawn(release_pages());
     }
     tasks_.spawn(accept_loop());
+    tasks_.spawn(stand_in_loop());
   }
 
   bool try_stop() override { return guest_ == nullptr || guest_->pager.try_stop(); }
+
+  void check_for_departure() override {
+    if (guest_ == nullptr) return;
+    if (guest_->link == Link::stand_in && !attach::is_locked(lock_))
+      ::shutdown(guest_->socket.get(), SHUT_RDWR);
+    if (is_hung_up(guest_->socket)) guest_->memory.try_end_reports();
+  }
 
   void stop_guest(std::string reason) override {
     if (guest_ != nullptr)
@@ -76,18 +96,25 @@ class Endpoint final : public MemoryEndpoint {
     ::unlink(attach::lock_path(path_).c_str());
     ::unlink(hot_pages_path(path_).c_str());
     ::unlink(attach::versions_path(path_).c_str());
+    remove_terms(path_);
+    remove_hello_note(path_);
   }
 
   Task<Result<>> set_limits(pb::VmLimits changes, Task<Result<>> set_quota) override {
+    if (changes.unpage() && is_released()) co_return {};
     const Result<ResidentLimits> wanted = check_limits(changes);
     if (!wanted) co_return fail(wanted);
+    const Paging paging =
+        unpages_after(changes, paging_ == Paging::ending) ? Paging::ending : Paging::on;
     if (guest_ != nullptr) {
-      const int64_t minimum = minimum_of(guest_->memory, *wanted, changes.quota_bytes());
+      const int64_t minimum = paging == Paging::ending
+                                  ? guest_->memory.pages()
+                                  : minimum_of(guest_->memory, *wanted, changes.quota_bytes());
       if (const Result<> fits = reservation_.check(minimum); !fits) co_return fits;
       reserve(std::max(minimum, minimum_of(guest_->memory)));
     }
     // A crash may leave the old quota or the new one. The higher entitlement works with both.
-    const ResidentLimits before = limits();
+    const ResidentLimits before = guest_ != nullptr ? guest_->memory.limits() : ResidentLimits();
     if (guest_ != nullptr && wanted->entitlement > before.entitlement) {
       guest_->memory.set_limits(*wanted);
     }
@@ -97,17 +124,28 @@ class Endpoint final : public MemoryEndpoint {
     changed_.notify();
     if (guest_ == nullptr) co_return result;
     guest_->memory.set_limits(result ? *wanted : before);
-    if (result) guest_->pager.set_limits(*wanted);
+    if (result) {
+      note_paging(paging);
+      guest_->pager.set_limits(in_force(guest_->memory));
+      follow_order(*guest_);
+    }
     reserve(minimum_of(guest_->memory));
-    if (result && concerns_guest(changes)) guest_->unpaging.reset();
-    if (result && changes.unpage()) guest_->unpaging.emplace().spawn(unpage(*guest_));
     co_return result;
   }
 
   bool has_guest() const override { return guest_ != nullptr || attach::is_locked(lock_); }
-  uint64_t resident_limit_bytes() const override { return limits().entitlement * kPageSize; }
+  bool awaits_guest() const override {
+    return guest_ == nullptr && paging_ != Paging::ended && attach::is_locked(lock_);
+  }
+  uint64_t resident_limit_bytes() const override {
+    return guest_ != nullptr ? in_force(guest_->memory).entitlement * kPageSize : 0;
+  }
   pb::GuestMemoryStatus status() const override {
-    return guest_ != nullptr ? guest_->pager.status() : pb::GuestMemoryStatus();
+    if (guest_ != nullptr) return guest_->pager.status();
+    pb::GuestMemoryStatus status;
+    status.set_is_released(is_released());
+    status.set_was_refused(was_refused_);
+    return status;
   }
   bool is_resident(PageNo page) const override {
     return guest_ != nullptr && guest_->pager.is_resident(page);
@@ -118,15 +156,34 @@ class Endpoint final : public MemoryEndpoint {
   }
 
  private:
+  enum class Link : uint8_t {
+    full,
+    old,       // The library of release 0.1.0 does not know the notice of a release.
+    stand_in,  // No notice reaches the guest.
+  };
+
   struct Guest {
     const Fd& socket;
     LinuxGuestMemory& memory;
     Pager pager;
-    bool can_be_released = false;  // The library of release 0.1.0 does not know that notice.
+    Link link;
     bool has_hung_up = false;
     bool has_all_pages = false;
+    bool is_leaving = false;
     std::optional<Scope> unpaging{};
   };
+
+  // A guest that is stopped keeps its lock, although it needs no daemon any more.
+  bool is_released() const { return paging_ == Paging::ended && attach::is_locked(lock_); }
+
+  void follow_order(Guest& guest) {
+    if (paging_ != Paging::ending) {
+      guest.unpaging.reset();
+      guest.has_all_pages = false;
+    } else if (!guest.unpaging) {
+      guest.unpaging.emplace().spawn(unpage(guest));
+    }
+  }
 
   Task<> unpage(Guest& guest) {
     co_await guest.pager.bring_all_back();
@@ -141,8 +198,8 @@ class Endpoint final : public MemoryEndpoint {
   }
 
   // Returns whether the guest is to be released.
-  Task<bool> page(LinuxGuestMemory::Link link, LinuxGuestMemory& memory, bool can_be_released) {
-    Guest guest{link.socket, memory, {loop_, backend_, memory, memory.limits()}, can_be_released};
+  Task<bool> page(LinuxGuestMemory::Link link, LinuxGuestMemory& memory, Link kind) {
+    Guest guest{link.socket, memory, {loop_, backend_, memory, in_force(memory)}, kind};
     guest_ = &guest;
     const Deferred detach([this] { guest_ = nullptr; });
     std::ostringstream hot;  // Unlike an iterator, this does not throw if a read fails.
@@ -151,14 +208,20 @@ class Endpoint final : public MemoryEndpoint {
     ::unlink(hot_pages_path(path_).c_str());
     Scope watching;
     watching.spawn(await_hang_up(guest, link.watch));
-    while (!guest.has_hung_up && !guest.has_all_pages) co_await changed_.wait();
+    follow_order(guest);
+    while (!guest.has_hung_up && (!guest.has_all_pages || changing_limits_))
+      co_await changed_.wait();
+    guest.is_leaving = !guest.has_hung_up;
     for (Retry retry(loop_, tuning::kThreadEndRetry); !guest.pager.try_stop();)
       co_await retry.wait();
     co_return !guest.has_hung_up;
   }
 
-  ResidentLimits limits() const {
-    return guest_ != nullptr ? guest_->memory.limits() : ResidentLimits();
+  ResidentLimits in_force(const LinuxGuestMemory& memory) const {
+    ResidentLimits limits = memory.limits();
+    if (paging_ == Paging::ending)
+      limits.entitlement = limits.minimum = limits.maximum = memory.pages();
+    return limits;
   }
 
   int64_t minimum_of(const LinuxGuestMemory& memory, ResidentLimits limits, uint64_t quota) const {
@@ -167,7 +230,7 @@ class Endpoint final : public MemoryEndpoint {
     return share.minimum;
   }
   int64_t minimum_of(const LinuxGuestMemory& memory) const {
-    return minimum_of(memory, memory.limits(), backend_.space.spec().quota_bytes());
+    return minimum_of(memory, in_force(memory), backend_.space.spec().quota_bytes());
   }
 
   void reserve(int64_t pages) {
@@ -177,6 +240,11 @@ class Endpoint final : public MemoryEndpoint {
 
   void note_limit(int64_t pages) {
     std::ignore = ::pwrite(lock_.get(), &pages, sizeof pages, sizeof(int64_t));
+  }
+
+  void note_paging(Paging paging) {
+    if (std::exchange(paging_, paging) == paging) return;
+    std::ignore = ::pwrite(lock_.get(), &paging_, sizeof paging_, 2 * sizeof(int64_t));
   }
 
   // A daemon of 0.2.0 has noted none.
@@ -190,18 +258,21 @@ class Endpoint final : public MemoryEndpoint {
   // Returns the guest's new limits, if it can work within them.
   Result<ResidentLimits> check_limits(const pb::VmLimits& changes) const {
     if (guest_ == nullptr) {
-      if (attach::is_locked(lock_)) {
+      if (awaits_guest())
         return fail(Code::unreachable, "the guest of " + name() + " is attaching; try again");
-      }
-      if (!concerns_guest(changes)) return ResidentLimits();
+      if (!concerns_guest(changes) && !changes.unpage()) return ResidentLimits();
       return fail(Code::conflict, name() + " has no paged guest; start one with `tierswap run`");
     }
-    if (changes.unpage() && !guest_->can_be_released) {
+    if (guest_->is_leaving)
+      return fail(Code::unreachable, "the guest of " + name() + " is being released; try again");
+    if (changes.unpage() && guest_->link == Link::stand_in)
+      return fail(Code::unreachable, "the guest of " + name() + " is stopped; let it continue");
+    if (changes.unpage() && guest_->link == Link::old) {
       return fail(Code::conflict, "release 0.1.0 started the guest of " + name() +
                                       "; migrate it to turn paging off");
     }
     const uint32_t pages = guest_->memory.pages();
-    const Result<ResidentLimits> wanted = changed_limits(limits(), changes, pages);
+    const Result<ResidentLimits> wanted = changed_limits(guest_->memory.limits(), changes, pages);
     if (!wanted) return wanted;
     pb::VmSpec spec = backend_.space.spec();
     spec.set_quota_bytes(changes.quota_bytes());
@@ -238,38 +309,125 @@ class Endpoint final : public MemoryEndpoint {
     while (!reservation_.is_set() &&
            failed_with(reservation_.check(request->hello.resident_limit), Code::unreachable))
       co_await loop_.sleep(tuning::kGuestLockPollInterval);
+    if (guest_ != nullptr && guest_->link == Link::stand_in)
+      ::shutdown(guest_->socket.get(), SHUT_RDWR);
     if (!co_await wait_until_unattached())
       co_return fail(Code::conflict, name() + " has a guest already");
     if (const Result<> allowed = clients.check_guest(*process); !allowed) co_return allowed;
     if (const Result<> free = mode_.check_not_a_disk(); !free) co_return free;
-    const bool can_be_released = request->descriptors.size() > attach::kVersions;
-    const LinuxGuestMemory::Link link{socket, watch, std::bind_front(&Endpoint::note_limit, this)};
-    const auto memory = LinuxGuestMemory::adopt(link, std::move(*request), backend_.space.spec());
+    // While its hello waited, the guest may have mapped other memory at those addresses.
+    if (is_hung_up(socket)) co_return fail(Code::unreachable, "the guest has hung up");
+    const Link link = request->descriptors.size() > attach::kVersions ? Link::full : Link::old;
+    co_return co_await admit_and_page(socket, watch, link, *process, std::move(*request));
+  }
+
+  // It is a task of its own, since an admission ends release_pages().
+  Task<> stand_in_loop() {
+    for (bool has_failed = false;;) {
+      co_await wants_stand_in_.wait();
+      if (connections_ > 0 || changing_limits_ || paging_ != Paging::on || !awaits_guest())
+        continue;
+      ++connections_;
+      const Result<> paged = co_await stand_in_for_guest();
+      --connections_;
+      changed_.notify();
+      if (!std::exchange(has_failed, !paged) && !paged) {
+        spdlog::warn("the guest of {} keeps its memory until it attaches again: {}", name(),
+                     paged.error().message);
+      }
+      co_await loop_.sleep(tuning::kLenderReturnTimeout);
+    }
+  }
+
+  // Pages a guest that does not attach again, until it does or ends.
+  Task<Result<>> stand_in_for_guest() {
+    Result<StandIn> stand_in = StandIn::for_guest_of(path_);
+    if (!stand_in) co_return fail(stand_in);
+    spdlog::info("the guest of {} does not attach again, and is paged without its help", name());
+    Watch watch(loop_, stand_in->socket.get());
+    Scope acting;
+    acting.spawn(stand_in->act(loop_, lock_));
+    co_return co_await admit_and_page(stand_in->socket, watch, Link::stand_in, stand_in->process,
+                                      std::move(stand_in->request));
+  }
+
+  Task<Result<>> admit_and_page(const Fd& socket, Watch& watch, Link kind, ClientProcess process,
+                                attach::Request request) {
+    const HelloNote note = HelloNote::of(process, request);
+    const LinuxGuestMemory::Link link{socket, watch, std::bind_front(&Endpoint::note_limit, this),
+                                      process.id};
+    const auto memory = LinuxGuestMemory::adopt(link, std::move(request), backend_.space.spec());
     if (!memory) co_return fail(memory);
-    const bool is_running = (*memory)->has_attached_before();
-    if (is_running) fit_to_quota(**memory, backend_.space.spec());
-    const Result<> admitted =
-        Pager::admit(backend_.space.spec(), (*memory)->pages(), (*memory)->limits().entitlement,
-                     is_running ? clients.pages_admitted(*process) : 0);
-    if (!admitted) co_return admitted;
-    if (const Result<> fits = reservation_.check(minimum_of(**memory)); !fits && !is_running)
-      co_return fail(Code::no_space, fits.error().message);
-    // Any other error would stop a guest that is attaching again.
-    if (const Result<> saved = clients.set_guest(*process, (*memory)->pages()); !saved)
-      co_return fail(Code::unreachable, saved.error().message);
+    if (const Result<> admitted = admit(**memory, process); !admitted) co_return admitted;
     const Result<> kept = (*memory)->keep_versions_in(attach::versions_path(path_), backend_.cache);
     if (!kept) co_return kept;
 
     mode_.take_as_memory();
     releasing_.reset();
-    std::ignore = ::ftruncate(lock_.get(), sizeof(int64_t));
     reserve(minimum_of(**memory));
+    note_limit((*memory)->pages());
+    leave_hello_note(path_, note);
     const PageRange may_be_huge{0, (*memory)->pages_per_huge_page() ? (*memory)->pages() : 0};
     attach::send_notice(socket, attach::Notice{attach::Notice::Kind::admitted, may_be_huge});
-    if (co_await page(link, **memory, can_be_released) && (*memory)->try_release())
+    const bool has_all_pages = co_await page(link, **memory, kind);
+    // No page may be evicted from a guest that can find a release among its notices.
+    if (has_all_pages) remove_hello_note(path_);
+    if (has_all_pages && (*memory)->try_release()) {
+      note_paging(Paging::ended);
       spdlog::info("the guest of {} has all of its pages, and is paged no more", name());
+    }
     releasing_.emplace().spawn(release_pages());
     co_return {};
+  }
+
+  // Only `unreachable` does not stop a guest that is attaching again. Terms outlast an attempt that
+  // fails so, or is cut short, although the guest's notes are then no longer blank.
+  Result<> admit(LinuxGuestMemory& memory, const ClientProcess& process) {
+    DiskClients& clients = mode_.disk_clients();
+    const uint32_t pages_admitted =
+        memory.has_attached_before() ? clients.pages_admitted(process) : 0;
+    Result<pb::GuestTerms> terms = fail(Code::not_found);
+    if (pages_admitted == 0) terms = read_terms(path_);
+    if (failed_with(terms, Code::io)) return fail(Code::unreachable, terms.error().message);
+    if (terms && !are_for(memory, *terms)) terms = fail(Code::not_found);
+    const bool is_running = memory.has_attached_before() && !terms;
+    if (!is_running || paging_ == Paging::ended) note_paging(Paging::on);
+
+    const pb::VmSpec& vm = backend_.space.spec();
+    if (is_running) fit_to_quota(memory, vm);
+    Result<> admitted =
+        Pager::admit(vm, memory.pages(), memory.limits().entitlement, pages_admitted);
+    if (admitted && terms) admitted = adopt_terms(memory, *terms);
+    if (admitted && !is_running) admitted = check_dram(memory);
+    was_refused_ = !admitted;
+    if (admitted) {
+      if (const Result<> saved = clients.set_guest(process, memory.pages()); !saved)
+        return fail(Code::unreachable, saved.error().message);
+    }
+    if (admitted && !is_running)
+      ::unlink(former_record_path(std::filesystem::path(path_).parent_path(), vm.name()).c_str());
+    if (admitted || terms) remove_terms(path_);
+    return admitted;
+  }
+
+  Result<> adopt_terms(LinuxGuestMemory& memory, const pb::GuestTerms& terms) {
+    const Result<ResidentLimits> limits = changed_limits({}, terms.limits(), memory.pages());
+    if (!limits) return fail(limits);
+    memory.set_limits(*limits);
+    // The minimum of a whole can be this much more than those of its parts.
+    const int64_t slack =
+        terms.former_dimms().empty()
+            ? 0
+            : tuning::kMinQuotaSlackPages + memory.pages() / tuning::kPagesPerLenderQuotaSlack;
+    reservation_.inherit(Time(Duration(terms.began_at())),
+                         {terms.former_dimms().begin(), terms.former_dimms().end()},
+                         slack + static_cast<int64_t>(terms.unpaged_bytes() / kPageSize));
+    return {};
+  }
+
+  Result<> check_dram(const LinuxGuestMemory& memory) const {
+    const Result<> fits = reservation_.check(minimum_of(memory));
+    return fits ? fits : fail(Code::no_space, fits.error().message);
   }
 
   Task<Result<attach::Request>> receive_hello(const Fd& socket, Watch& watch) {
@@ -300,9 +458,19 @@ class Endpoint final : public MemoryEndpoint {
   Task<> release_pages() {
     reservation_.note_guest_left();
     if (attach::is_locked(lock_)) {
-      const MemoryBudget::Absentee absent(reservation_, noted_limit());
-      while (attach::is_locked(lock_)) co_await loop_.sleep(tuning::kGuestLockPollInterval);
+      std::optional<MemoryBudget::Absentee> absent;
+      if (paging_ == Paging::ended) {
+        reservation_.set(0);
+      } else {
+        absent.emplace(reservation_, noted_limit());
+      }
+      while (attach::is_locked(lock_)) {
+        if (backend_.budget.lacks_what_absentees_hold()) wants_stand_in_.notify();
+        co_await loop_.sleep(tuning::kGuestLockPollInterval);
+      }
     }
+    remove_hello_note(path_);
+    note_paging(Paging::on);
     ::unlink(attach::versions_path(path_).c_str());
     reservation_.set(0);
     co_await release_guest_pages(loop_, backend_.space);
@@ -320,15 +488,22 @@ class Endpoint final : public MemoryEndpoint {
   MemoryBudget::Reservation reservation_{backend_.budget,
                                          guest_name_of(backend_.space.spec().name())};
   Guest* guest_ = nullptr;
+  Paging paging_ = Paging::on;
+  bool was_refused_ = false;
   bool changing_limits_ = false;
   size_t connections_ = 0;
   Time next_attach_{};
   Signal changed_;  // A connection has closed, or a change of limits has ended.
+  Signal wants_stand_in_{loop_};
   std::optional<Scope> releasing_;
   Scope tasks_;
 };
 
 }  // namespace
+
+bool unpages_after(const pb::VmLimits& changes, bool unpages_now) {
+  return changes.has_unpage() ? changes.unpage() : unpages_now && !concerns_guest(changes);
+}
 
 Result<ResidentLimits> changed_limits(ResidentLimits limits, const pb::VmLimits& changes,
                                       uint32_t pages) {

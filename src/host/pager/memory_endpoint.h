@@ -1,5 +1,5 @@
 // The Unix socket at which one VM's memory guest attaches, and that guest's pager. It belongs to
-// the loop of the VM's shard. DiskClients says who may attach.
+// the loop of the VM's shard. DiskClients says who may attach, and guest_terms.h with which limits.
 //
 // Epochs cannot fence a guest's memory: open an endpoint only while holding the host's lock, which
 // proves that every earlier daemon has exited.
@@ -28,6 +28,9 @@ inline std::string guest_name_of(const std::string& vm) {
 Result<ResidentLimits> changed_limits(ResidentLimits limits, const pb::VmLimits& changes,
                                       uint32_t pages);
 
+// Whether a guest is to be unpaged after these changes. New limits call an earlier order off.
+bool unpages_after(const pb::VmLimits& changes, bool unpages_now);
+
 class MemoryEndpoint {
  public:
   // Connections at a time, the guest's included. Further ones wait in the kernel's queue.
@@ -45,17 +48,22 @@ class MemoryEndpoint {
   virtual ~MemoryEndpoint() = default;
   virtual bool try_stop() = 0;  // As in Pager.
 
+  // Call it before another VM is opened. If the guest has let go of this memory, the pager keeps
+  // off its addresses from then on, since the guest may map that VM's memory there.
+  virtual void check_for_departure() = 0;
+
   // Tells the guest to stop rather than wait for another endpoint, as when its VM is removed.
   virtual void stop_guest(std::string reason) = 0;
 
   // Runs `set_quota`, and then holds the guest to the new limits, unless it could not work within
   // them. `changes` always has a quota. No guest can attach meanwhile. The endpoint must outlive
   // the task. With `unpage`, the guest then gets its pages back, and leaves the VM as if it had
-  // ended.
+  // ended. Until then the order outlives the daemon, and the guest's own limits are kept for it.
   virtual Task<Result<>> set_limits(pb::VmLimits changes, Task<Result<>> set_quota) = 0;
 
   // Also true of a guest that is about to attach, or to attach again.
   virtual bool has_guest() const = 0;
+  virtual bool awaits_guest() const = 0;  // Only true of such a one.
 
   // Zero, empty and false while no guest is attached.
   virtual uint64_t resident_limit_bytes() const = 0;  // Its entitlement.

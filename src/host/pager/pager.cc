@@ -131,6 +131,8 @@ class Pager::Parts {
   // any. That may take as long as the pool is away, and it runs within its limit meanwhile.
   Task<> claim_pages() {
     if (memory_.noted_claim().guest == 0) memory_.note_all_versions();  // It has saved nothing.
+    while (backend_.cache.has_surplus() && collector_.has_work())
+      co_await loop_.sleep(tuning::kStaleCopyBatchDelay);
     while (!backend_.cache.accept_guest(memory_.noted_claim())) {
       rare_path<"pager: a guest waits until pages that are not its own are freed">();
       // A guest that has swapped out to another disk is not finished while it rests: that disk may

@@ -2,9 +2,12 @@
 // thread may call it.
 //
 // A pin, such as that of another process's process_vm_writev(), lets a store past write protection
-// at any later time. Linux shows no pins, but it refuses to move a page that has one. So this has
-// each page moved to a new frame, and compares the frames' numbers. A protected page that has moved
-// had no pin, and can get none for writing without a fault. See journal/bugs/1301.
+// at any later time. A protected page can get no new pin for writing without a fault, so it is safe
+// once it has been seen without one. There are two ways to see that:
+//
+// - Its count of references is read. This waits for no other core. See journal/bugs/1595.
+// - Where the kernel allows no such BPF program, the page is moved to a new frame, which Linux
+//   refuses if it has a pin. This waits for every core. See journal/bugs/1301.
 #pragma once
 
 #include <mutex>
@@ -12,6 +15,7 @@
 #include <vector>
 
 #include "attach/memfd.h"
+#include "host/pager/reference_counter.h"
 
 namespace tierswap {
 
@@ -24,16 +28,19 @@ class PinFinder {
   const Result<>& support() const { return support_; }
   static Result<> check_support();
 
-  // Those of the pages that may be pinned. Both lists are in order. It waits for every core.
+  // Those of the pages that may be pinned. Both lists are in order.
   std::vector<PageNo> find(std::span<const PageNo> pages) const;
 
  private:
-  Result<> open_page_table();
+  Result<> choose_way();
+  std::vector<PageNo> find_by_counting(std::span<const PageNo> pages) const;
+  std::vector<PageNo> find_by_moving(std::span<const PageNo> pages) const;
   uint64_t frame_at(const void* address) const;  // Zero if it is not known.
 
   const Fd& memory_;
   std::mutex& punching_;
-  Fd page_table_;  // The daemon's own.
+  const ReferenceCounter* counter_ = nullptr;
+  Fd page_table_;  // The daemon's own, if it has no counter.
   Result<> support_;
 };
 

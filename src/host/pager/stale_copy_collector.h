@@ -26,6 +26,7 @@ class StaleCopyCollector {
   void check_page(PageNo page);
   // For a new pager. An earlier guest may have been larger, so this includes pages beyond this one.
   void check_all();
+  bool has_work() const { return !chunks_.empty() || !postponed_.empty() || tasks_.size() > 1; }
 
  private:
   bool has_stale_copy(PageNo page) const;

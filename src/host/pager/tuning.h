@@ -116,6 +116,17 @@ constexpr Duration kLongWaitCountInterval = 250ms;
 // The pause after an eviction could not go ahead: no victim, or no room. It is
 // short because a fault may be waiting for the frame.
 constexpr Duration kEvictionRetryDelay = 1ms;
+// Each core keeps the pages that it has lately added or used on up to seven lists of 31, each with
+// a reference, until a list is full or drained.
+constexpr uint32_t kListedPagesPerCore = 256;
+// A drain of those lists takes about 20 ms on a saturated machine. One that takes longer than this
+// is held up by some core, and has been through the others.
+constexpr Duration kListDrainPatience = 100ms;
+// process_vm_readv() and its like pin up to 4 MiB before they let any of it go. A guest whose
+// frames have all been pinned for this long may take that much beyond its limit, and more if
+// those get pinned too.
+constexpr Duration kAllPinnedTime = 2s;
+constexpr uint32_t kMinOverdraftFrames = 1024;
 // One guest's burst of evictions takes no more workers than this, so other guests keep their cores.
 constexpr uint32_t kMaxSnapshotJobs = 2;
 // A victim that the guest has touched lately is spared. Each eviction allows this many more to be,

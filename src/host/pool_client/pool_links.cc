@@ -26,8 +26,9 @@ bool has_majority_to_spare(const std::vector<Link>& links) {
 // Other hosts may be waiting for this one to move some of its reservation to a new node.
 bool is_nearly_full(const Link& link) {
   const pb::Credit& credit = link->credit;
+  const uint64_t booked = credit.reservation_bytes() + credit.others_bytes();
   return credit.room_bytes() < credit.used_bytes() / 8 ||
-         (credit.held_bytes() > 0 && credit.room_bytes() < credit.held_bytes() * 17 / 16);
+         (credit.held_bytes() > 0 && credit.room_bytes() < credit.held_bytes() + booked / 8);
 }
 
 Task<pb::Request> signed_on_worker(Machine machine, pb::Request request) {

@@ -134,7 +134,7 @@ void PoolReader::ask(Search& search, const Link& link) {
 Task<> PoolReader::ask_loop(Search& search, Link link) {
   const Wanted& wanted = search.wanted;
   Retry retry(loop_, tuning::kPoolReadRetry);
-  bool has_given_bytes = false;
+  bool has_given_bytes = wanted.earlier.contains(link->id());
   for (const PoolNodeId id = link->id(); link && !search.found; link = links_.find(id)) {
     const Time asked = loop_.now();
     search.awaited.insert(&search.peer_of(link));
@@ -228,6 +228,12 @@ void PoolReader::note_failure(Search& search, const Link& link, const pb::Reply&
   }
   const Segment* segment = segments_.find(search.wanted.segment);
   const bool is_outdated = answered && segment && generation < segment->generation;
+  const bool is_bad_copy = answered ? !is_outdated : failed_with(answered, Code::corrupt);
+  if (const auto earlier = search.wanted.earlier.extract(link->id()); earlier && is_bad_copy) {
+    failed += earlier.mapped().failures;
+    failing_since -= earlier.mapped().tried;
+  }
+  if (is_bad_copy) search.wanted.on_bad_copy(link->id(), {failed, loop_.now() - failing_since});
   if (is_outdated || failed_with(answered, Code::not_found)) {
     search.had_bad_copy.erase(link->id());
   } else {

@@ -15,6 +15,13 @@ namespace tierswap {
 
 class PoolReader {
  public:
+  // The attempts in a row at which a node's copy has not read right.
+  struct Attempts {
+    int failures = 0;
+    Duration tried{};
+  };
+  using AttemptsByNode = std::map<PoolNodeId, Attempts>;
+
   struct Wanted {
     Serial segment;
     uint32_t offset = 0;
@@ -28,6 +35,9 @@ class PoolReader {
     // For a summary: that of a refilled copy must be the one that was signed with its generation.
     bool must_be_signed = false;
     bool is_uncached = false;  // The bytes are to come from a node's device.
+    // Those of a read that was cancelled. A node's count once its copy has failed again.
+    AttemptsByNode earlier;
+    std::function<void(PoolNodeId, Attempts)> on_bad_copy = [](PoolNodeId, Attempts) {};
   };
 
   PoolReader(Loop& loop, PoolLinks& links, SegmentTable& segments, uint64_t& corrupt_reads)

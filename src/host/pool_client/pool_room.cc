@@ -43,6 +43,20 @@ bool PoolRoom::is_shared() const {
   });
 }
 
+Time PoolRoom::last_loss() const {
+  Time last = Time::min();
+  for (const Link& link : links_.all()) {
+    if (!link->reads.responsive()) last = std::max(last, link->reads_changed_at);
+  }
+  return last;
+}
+
+uint64_t PoolRoom::all_used_bytes() const {
+  uint64_t used = 0;
+  for (const Link& link : links_.writable()) used += link->credit.all_used_bytes();
+  return used;
+}
+
 bool PoolRoom::is_tight() const { return slack() < tuning::kTightPoolFreeShare; }
 
 double PoolRoom::slack() const {
@@ -67,13 +81,10 @@ std::optional<PoolNodeId> PoolRoom::underused_node() const {
   const std::vector<Link> nodes = links_.writable();
   if (nodes.size() < 3) return {};
   uint64_t all_room = 0;
-  uint64_t all_used = 0;
-  for (const Link& link : nodes) {
-    all_room += link->credit.room_bytes();
-    all_used += link->credit.all_used_bytes();
-  }
+  for (const Link& link : nodes) all_room += link->credit.room_bytes();
   // Other shards may be short of room while this one has much of its reservation left.
-  if (!is_tight() && share_of_free(all_room, all_used) >= tuning::kTightPoolFreeShare) return {};
+  if (!is_tight() && share_of_free(all_room, all_used_bytes()) >= tuning::kTightPoolFreeShare)
+    return {};
   for (const Link& link : nodes) {
     const uint64_t room = link->credit.room_bytes();
     if (room > 2 * (all_room - room) + tuning::kNegligiblePoolBlocks * block_bytes())

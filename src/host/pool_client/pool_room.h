@@ -25,6 +25,9 @@ class PoolRoom {
   // Whether another host has pages in the pool too.
   bool is_shared() const;
   bool is_whole() const { return links_.writable().size() == links_.all().size(); }
+  // When a node last fell silent that still is, or Time::min().
+  Time last_loss() const;
+  uint64_t all_used_bytes() const;  // By all owners, on the nodes that take writes.
   // Whether compactions have used up a quarter of the nodes' reserves. New data must then wait.
   bool reserves_are_owed() const;
   // The most that two nodes would take from a demotion, and from a compaction.

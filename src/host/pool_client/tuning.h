@@ -75,8 +75,9 @@ constexpr Duration kMinUnreadableCopyTime = 2s;
 // The upload rate that credit follows is halved at this interval, so credit returns within seconds.
 constexpr Duration kCreditReviewInterval = 1s;
 // Repair and rebalancing change what a shard uses on a node without telling it, so it asks every
-// node again after this many reviews.
-constexpr uint64_t kCreditReviewsPerRenewal = 10;
+// node again after this many reviews. At their slowest they take 9 s, and the API promises a
+// `room_bytes` that is at most 10 s old.
+constexpr uint64_t kCreditReviewsPerRenewal = 6;
 // Other hosts could fill this much of a node between two renewals. A shard compacts its garbage
 // only once it knows that room is short, so it asks a node that has less at every review.
 constexpr uint64_t kPoolBytesThatCanFillUnseen = 8 * kGiB;

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "base/size.h"
 #include "host/index/changes.h"
 #include "host/store/local_log.h"
 
@@ -37,10 +38,35 @@ std::set<Serial> find_known_segments(Index& index, const pb::Catalog& catalog) {
   return known;
 }
 
+void raise_quota(pb::HostChange& change, pb::VmSpec vm, uint64_t pages) {
+  vm.set_quota_bytes(pages * kPageSize);
+  spdlog::warn("VM {} gets a quota of {}, to hold its pages", vm.name(),
+               format_size(vm.quota_bytes()));
+  *change.add_quotas_changed() = std::move(vm);
+}
+
+Task<uint64_t> lose_pages(IndexWriter& index_writer, VmState& vm,
+                          std::function<bool(PageLocation)> is_unwanted) {
+  const PageTable& table = vm.table;
+  uint64_t lost = 0;
+  for (PageNo page = 0; (page = table.first_in_use({page, table.pages() - page})) < table.pages();
+       ++page) {
+    const PageLocation place = table.get(page).location;
+    if (!place.is_stored() || table.is_busy(page) || !is_unwanted(place)) continue;
+    const bool was_disowned = std::exchange(vm.is_disowned, true);
+    index_writer.set_entry(vm, page, {.location = PageLocation::lost()});
+    vm.is_disowned = was_disowned;
+    ++lost;
+    if (index_writer.next_commit_is_full()) co_await index_writer.durable();
+  }
+  co_await index_writer.durable();
+  co_return lost;
+}
+
 // The extents of a busy disk are nearly all in use. So the journal makes do with half of its spare
 // room, until the cleaner runs.
-Task<> KeptPages::make_journal_room(const Journal& journal, uint64_t nvm_bytes,
-                                    uint64_t pool_pages) {
+std::set<ExtentId> KeptPages::surplus_extents(const Journal& journal, uint64_t nvm_bytes,
+                                              uint64_t pool_pages) const {
   const uint64_t spare = host_spare_log_bytes(nvm_bytes);
   const uint64_t present = index_.checkpoint_bytes();
   const uint64_t grown =
@@ -55,32 +81,26 @@ Task<> KeptPages::make_journal_room(const Journal& journal, uint64_t nvm_bytes,
   for (uint32_t number = 0; number < journal.extent_count(); ++number) {
     if (index_.live_bytes(ExtentId{number}) > 0) used.push_back(ExtentId{number});
   }
-  if (used.size() <= fitting) co_return;
+  if (used.size() <= fitting) return {};
   std::ranges::sort(used, std::greater(), std::bind_front(&Index::live_bytes, &index_));
   const std::span surplus = std::span(used).subspan(fitting);
-  const std::set<ExtentId> emptiest(surplus.begin(), surplus.end());
-  for (auto& [id, vm] : index_.vms())
-    co_await give_up(vm, [&](ExtentId extent) { return emptiest.contains(extent); });
+  return {surplus.begin(), surplus.end()};
 }
 
-Task<> KeptPages::shrink(VmState& vm, uint64_t pages) {
-  uint64_t left = vm.used_pages();
-  if (left > pages) co_await give_up(vm, [&](ExtentId) { return left-- > pages; });
+Task<> KeptPages::give_up(std::set<ExtentId> extents) {
+  for (auto& [id, vm] : index_.vms())
+    co_await give_up(vm, [&](ExtentId extent) { return extents.contains(extent); });
+}
+
+Task<> KeptPages::give_up_all(VmState& vm) {
+  return give_up(vm, [](ExtentId) { return true; });
 }
 
 Task<> KeptPages::give_up(VmState& vm, std::function<bool(ExtentId)> is_unwanted) {
   if (vm.local_pages == 0) co_return;
-  const PageTable& table = vm.table;
-  uint64_t given_up = 0;
-  for (PageNo page = 0; (page = table.first_in_use({page, table.pages() - page})) < table.pages();
-       ++page) {
-    const PageLocation place = table.get(page).location;
-    if (!place.is_local() || !is_unwanted(place.extent())) continue;
-    index_writer_.set_entry(vm, page, {.location = PageLocation::lost()});
-    ++given_up;
-    if (index_writer_.next_commit_is_full()) co_await index_writer_.durable();
-  }
-  co_await index_writer_.durable();
+  const uint64_t given_up = co_await lose_pages(index_writer_, vm, [&](PageLocation place) {
+    return place.is_local() && is_unwanted(place.extent());
+  });
   if (given_up > 0)
     spdlog::warn("VM {} cannot keep {} of this old disk's pages", vm.spec.name(), given_up);
 }

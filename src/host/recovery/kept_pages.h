@@ -16,15 +16,25 @@ void forget_old_pages(Index& index, const IndexWriter& index_writer,
 // newer than another version of it in one of those.
 std::set<Serial> find_known_segments(Index& index, const pb::Catalog& catalog);
 
+// The registry may hold a lower quota that never came into force, and that the VM has outgrown.
+void raise_quota(pb::HostChange& change, pb::VmSpec vm, uint64_t pages);
+
+// Makes a memory VM's stored pages at those places lost, other than busy ones, and returns how
+// many. It lists no drop, so their guest must store nothing while a catalog has them.
+Task<uint64_t> lose_pages(IndexWriter& index_writer, VmState& vm,
+                          std::function<bool(PageLocation)> is_unwanted);
+
 // Gives up those that the rest of the recovery leaves no place for.
 class KeptPages {
  public:
   KeptPages(Index& index, IndexWriter& index_writer) : index_(index), index_writer_(index_writer) {}
 
-  // Before the index takes so many pool pages. They may be far more than this disk had.
-  Task<> make_journal_room(const Journal& journal, uint64_t nvm_bytes, uint64_t pool_pages);
-  // Until the VM has at most that many pages, or no local one.
-  Task<> shrink(VmState& vm, uint64_t pages);
+  // The extents that must be emptied before the index takes so many more pool pages. In all those
+  // may be far more than this disk had.
+  std::set<ExtentId> surplus_extents(const Journal& journal, uint64_t nvm_bytes,
+                                     uint64_t pool_pages) const;
+  Task<> give_up(std::set<ExtentId> extents);
+  Task<> give_up_all(VmState& vm);
 
  private:
   Task<> give_up(VmState& vm, std::function<bool(ExtentId)> is_unwanted);

@@ -9,6 +9,8 @@
 #include "format/manifest.h"
 #include "format/plain.h"
 #include "host/index/changes.h"
+#include "host/index/tuning.h"
+#include "host/ledger/tuning.h"
 #include "host/recovery/tuning.h"
 #include "host/store/capacity.h"
 #include "host/swap/swap_space.h"
@@ -16,6 +18,8 @@
 
 namespace tierswap {
 namespace {
+
+constexpr auto kAwaitsGuestMark = "the pool, to read whose pages it has after losing its disk";
 
 uint64_t current_pages(const pb::Catalog::Segment& segment) {
   uint64_t pages = 0;
@@ -37,10 +41,34 @@ bool is_removed(const pb::Manifest& manifest, const pb::VmSpec& vm) {
   return vm.is_removed() || shows_removed(manifest, vm);
 }
 
-// Each run counts a VM's versions up from a random point.
-bool is_later_in_one_run(Version one, Version other) {
-  return one > other &&
-         std::to_underlying(one) - std::to_underlying(other) < tuning::kMaxVersionsPerRun;
+// A manifest that was made after the catalog lists each of its VMs that has not been removed since.
+// It names only the last of those that have.
+bool has_forgotten_removals(const Inheritance& heir) {
+  const auto [epoch, count] = heir.manifest_number;
+  return Serial{epoch, count >> tuning::kManifestBitsPerCatalog} >= decode(heir.catalog.number()) &&
+         std::cmp_greater_equal(std::ranges::count_if(heir.manifest.vms(), &pb::VmSpec::is_removed),
+                                tuning::kRememberedRemovals);
+}
+
+// The first from that page on, or the table's end.
+PageNo next_pool_page(const PageTable& table, PageNo page) {
+  while ((page = table.first_in_use({page, table.pages() - page})) < table.pages() &&
+         !table.get(page).location.in_pool())
+    ++page;
+  return page;
+}
+
+// If so, the pool pages are not those of a later guest than the local ones.
+bool has_stored_since_a_pool_page(const PageTable& table, const VersionOrder& order) {
+  Version last_local = Version::none;
+  table.for_each_entry([&](const PageEntry& it) {
+    if (it.location.is_local() && !order.is_later(last_local, it.version)) last_local = it.version;
+  });
+  bool has_stored = false;
+  table.for_each_entry([&](const PageEntry& it) {
+    has_stored |= it.location.in_pool() && order.is_later(last_local, it.version);
+  });
+  return has_stored;
 }
 
 // What only etcd says of a VM must be what an admission could have written, under that name.
@@ -134,14 +162,12 @@ Task<> Recovery::run() {
     co_await loop_.halt(fits.error().message);
   }
   co_await add_segments(catalog, std::move(change));
-  co_await kept_.make_journal_room(journal_, nvm_bytes_, count_current(catalog.segments()));
 
   wait_.set("the pool, to list its pages after losing its disk");
   co_await adopt_all({catalog.segments().begin(), catalog.segments().end()});
   wait_.set("etcd, to list the VMs that it has removed");
   co_await account_for_unknown_vms();
   co_await fit_quotas();
-  wait_.set("the pool, to read whose pages it has after losing its disk");
   co_await learn_guests();
 }
 
@@ -149,9 +175,17 @@ Task<> Recovery::learn_guests() {
   pb::HostChange change;
   for (auto& [id, vm] : index_.vms()) {
     VmState::Guest guest{.swap_outs = index_writer_.swap_out_base()};
-    if (vm.spec.is_memory()) guest.id = co_await read_guest_mark(vm);
-    // The old disk's pages may be those of an earlier guest.
-    if (vm.pool_pages > 0 && guest.id != vm.guest.mark()) co_await kept_.shrink(vm, 0);
+    wait_.set(kAwaitsGuestMark);
+    if (vm.spec.is_memory() && vm.pool_pages > 0) guest.id = co_await find_guest_mark(vm);
+    // Of two guests the later one stays. The pool has the earlier one's pages only if the host has
+    // run on a still older disk, which kept and demoted them.
+    if (vm.pool_pages > 0 && guest.id != vm.guest.mark()) {
+      if (has_stored_since_a_pool_page(vm.table, order_of(vm))) {
+        co_await lose_pages(index_writer_, vm, &PageLocation::in_pool);
+      } else {
+        co_await kept_.give_up_all(vm);
+      }
+    }
     if (vm.local_pages > 0)
       guest = {vm.guest.mark(), guest.swap_outs, vm.guest.missed_after, vm.guest.missed_up_to};
     for (const auto& missed : heir_.manifest.missed()) {
@@ -166,28 +200,58 @@ Task<> Recovery::learn_guests() {
 }
 
 // A guest stores nothing until the pages of the one before it are in no catalog, so any record will
-// do. Zero if the first few cannot be read.
-Task<uint32_t> Recovery::read_guest_mark(VmState& vm) {
-  const PageTable& table = vm.table;
-  uint32_t mark = 0;
-  int attempts = 0;
-  for (PageNo page = 0; (page = table.first_in_use({page, table.pages() - page})) < table.pages();
-       ++page) {
-    const auto [version, place] = table.get(page);
-    if (!place.in_pool()) continue;
-    if (++attempts > tuning::kGuestMarkAttempts) break;
-    const auto accept = [&](ByteView record, Serial) {
-      if (!vm.cipher.open(page, version, record)) return false;
-      mark = load<RecordHeader>(record).guest;
-      return true;
-    };
-    const Serial segment = index_.segments().at(place.segment()).name;
-    if (co_await reader_.read({segment, place.offset(), place.length(), accept},
-                              loop_.now() + call_timeout_)) {
-      break;
+// do. Zero if a few cannot be read, unless kept pages depend on it: a guess would then give up
+// either those or the pool's, since a later guest frees whatever passes for its predecessor's.
+Task<uint32_t> Recovery::find_guest_mark(VmState& vm) {
+  const uint64_t few = std::min<uint64_t>(tuning::kGuestMarkAttempts, vm.pool_pages);
+  for (Retry retry(loop_, tuning::kRecoveryRetry);; co_await retry.wait()) {
+    bool is_damaged = true;
+    uint64_t failures = 0;
+    for (PageNo page = 0; (page = next_pool_page(vm.table, page)) < vm.table.pages() &&
+                          !wait_.is_applied(pb::DISCARD_PAGES);
+         ++page) {
+      const Result<uint32_t> mark = co_await read_guest_mark(vm, page);
+      if (mark) co_return *mark;
+      is_damaged &= failed_with(mark, Code::lost);
+      if (++failures != few) continue;
+      if (vm.local_pages == 0) co_return 0;
+      if (has_stored_since_a_pool_page(vm.table, order_of(vm))) co_return vm.guest.mark();
     }
+    if (!is_damaged) {
+      wait_.set(kAwaitsGuestMark);
+      continue;
+    }
+    wait_.set(fmt::format("the pool to read the damaged segments of VM {}, after losing its disk",
+                          vm.spec.name()),
+              pb::DISCARD_PAGES,
+              fmt::format("The {} of pool pages of VM {} are deleted. Its local pages stay, and "
+                          "all other pool pages come back.",
+                          format_size(vm.pool_pages * kPageSize), vm.spec.name()));
+    if (!take_order_to_discard()) continue;
+    co_await lose_pages(index_writer_, vm, &PageLocation::in_pool);
+    co_return 0;
   }
-  co_return mark;
+}
+
+Task<Result<uint32_t>> Recovery::read_guest_mark(VmState& vm, PageNo page) {
+  const auto [version, place] = vm.table.get(page);
+  uint32_t mark = 0;
+  const auto accept = [&](ByteView record, Serial) {
+    if (!vm.cipher.open(page, version, record)) return false;
+    mark = load<RecordHeader>(record).guest;
+    return true;
+  };
+  const Serial segment = index_.segments().at(place.segment()).name;
+  const Result<> read = co_await reader_.read({segment, place.offset(), place.length(), accept},
+                                              loop_.now() + call_timeout_);
+  if (read) co_return mark;
+  if (failed_with(read, Code::unreachable) && vm.local_pages > 0)
+    call_timeout_ = std::min(2 * call_timeout_, tuning::kMaxRecoveryCallTimeout);
+  co_return fail(read);
+}
+
+const VersionOrder& Recovery::order_of(const VmState& vm) {
+  return orders_.try_emplace(vm.id(), index_.start_state(), vm.id()).first->second;
 }
 
 Task<> Recovery::find_moved_pages(std::function<void()> on_undone_write) {
@@ -229,6 +293,7 @@ Task<> Recovery::add_segments(const pb::Catalog& catalog, pb::HostChange change)
 // Without a VM's record its pages cannot be served. If the VM was not removed, then no manifest has
 // told of it, and etcd has forgotten it. A later backup could still bring it back.
 Task<> Recovery::account_for_unknown_vms() {
+  if (has_forgotten_removals(heir_)) co_return;
   for (Retry retry(loop_, tuning::kRecoveryRetry); !unknown_pages_.empty(); co_await retry.wait()) {
     const auto removed = co_await registry_.tombstones(links_.owner());
     if (!removed) continue;
@@ -254,16 +319,12 @@ bool Recovery::take_order_to_discard() {
   return true;
 }
 
-// The registry may hold a lower quota that never came into force, and that the VM has outgrown.
+// Kept pages do not count yet, since only their guest knows which are dead; see Vm::has_surplus().
 Task<> Recovery::fit_quotas() {
   pb::HostChange change;
   for (auto& [id, vm] : index_.vms()) {
-    co_await kept_.shrink(vm, vm.spec.quota_bytes() / kPageSize);
-    if (vm.used_pages() * kPageSize <= vm.spec.quota_bytes()) continue;
-    pb::VmSpec& spec = *change.add_quotas_changed() = vm.spec;
-    spec.set_quota_bytes(vm.used_pages() * kPageSize);
-    spdlog::warn("VM {} gets a quota of {}, to hold its pages", spec.name(),
-                 format_size(spec.quota_bytes()));
+    if (vm.pool_pages * kPageSize > vm.spec.quota_bytes())
+      raise_quota(change, vm.spec, vm.pool_pages);
   }
   index_writer_.append(change);
   co_await index_writer_.durable();
@@ -283,11 +344,11 @@ Task<> Recovery::adopt_all(Listed segments) {
   for (Retry retry(loop_, tuning::kRecoveryRetry);; co_await retry.wait()) {
     Listed unread;
     for (size_t first = 0; first < segments.size(); first += tuning::kSummariesPerBatch) {
+      const std::span some = std::span(segments) | std::views::drop(first) |
+                             std::views::take(tuning::kSummariesPerBatch);
+      if (!has_index_) co_await make_journal_room(count_current(some));
       std::vector<Task<bool>> batch;
-      for (size_t i = first; i < std::min(first + tuning::kSummariesPerBatch, segments.size());
-           ++i) {
-        batch.push_back(adopt(segments[i]));
-      }
+      for (const pb::Catalog::Segment& listed : some) batch.push_back(adopt(listed));
       const std::vector<bool> adopted = co_await gather(std::move(batch));
       for (size_t i = 0; i < adopted.size(); ++i) {
         if (!adopted[i]) unread.push_back(segments[first + i]);
@@ -309,6 +370,23 @@ Task<> Recovery::adopt_all(Listed segments) {
                     "they are written again. All other pool pages come back.",
                     size_of_current(segments)));
   }
+}
+
+// Only a guest knows which kept pages are current, and it cannot be asked before the host serves.
+// This order is about no pool page, so the segments are still spared.
+Task<> Recovery::make_journal_room(uint64_t pool_pages) {
+  const std::set<ExtentId> surplus = kept_.surplus_extents(journal_, nvm_bytes_, pool_pages);
+  if (surplus.empty()) co_return;
+  if (!std::exchange(may_give_up_kept_pages_, true)) {
+    wait_.set(
+        "an operator: its old disk cannot index the pool's pages beside its paged guests' local "
+        "ones. To keep both, start it on the right disk or with a larger `nvm`",
+        pb::DISCARD_PAGES,
+        "Paged guests lose as many local pages as the index needs room for, and one that needs "
+        "such a page is stopped. All pool pages come back.");
+    while (!wait_.take(pb::DISCARD_PAGES)) co_await loop_.sleep(tuning::kStartPollInterval);
+  }
+  co_await kept_.give_up(surplus);
 }
 
 Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
@@ -354,7 +432,7 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
     if (undoes_write) on_undone_write_();
     const bool outdates_kept_page =
         !has_index_ && own.location.is_local() &&
-        !is_later_in_one_run(own.version, entry.version) &&
+        !order_of(*vm).is_later(own.version, entry.version) &&
         (own.version == entry.version || !heir_.known_segments.contains(decode(listed.name())));
     const bool is_found =
         (own.location.is_lost() || outdates_kept_page) && (heir_.is_newest || heir_.is_discarded);

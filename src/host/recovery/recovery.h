@@ -9,6 +9,7 @@
 #include "host/pool_client/summary.h"
 #include "host/recovery/kept_pages.h"
 #include "host/recovery/start_wait.h"
+#include "host/recovery/version_order.h"
 
 namespace tierswap {
 
@@ -20,8 +21,10 @@ struct Inheritance {
   bool is_discarded = false;  // An operator has given up the pages that no guest checks.
   // Only for a recovery.
   pb::Manifest manifest;
+  Serial manifest_number;
   std::vector<pb::VmSpec> vms;      // Removed ones included.
   std::set<Serial> known_segments;  // See find_known_segments().
+  bool has_living_guests = false;   // No reboot or move has ended them.
 
   std::vector<pb::VmSpec> living_vms() const;
 };
@@ -52,6 +55,7 @@ class Recovery {
   Task<pb::Reply> ask(Link link, pb::Request request);
   Task<> add_segments(const pb::Catalog& catalog, pb::HostChange change);
   Task<> adopt_all(Listed segments);
+  Task<> make_journal_room(uint64_t pool_pages);
   Task<bool> adopt(const pb::Catalog::Segment& listed);
   bool has_listed_slots(const Summary& summary, const pb::Catalog::Segment& listed) const;
   void reserve_for_root(VmId vm);
@@ -60,7 +64,9 @@ class Recovery {
   bool take_order_to_discard();
   Task<> fit_quotas();
   Task<> learn_guests();
-  Task<uint32_t> read_guest_mark(VmState& vm);
+  Task<uint32_t> find_guest_mark(VmState& vm);
+  Task<Result<uint32_t>> read_guest_mark(VmState& vm, PageNo page);
+  const VersionOrder& order_of(const VmState& vm);
 
   Loop& loop_;
   const Inheritance heir_;
@@ -75,8 +81,10 @@ class Recovery {
   StartWait& wait_;
   Duration call_timeout_;
   bool has_discarded_ = heir_.is_discarded;
+  bool may_give_up_kept_pages_ = !heir_.has_living_guests;
   std::function<void()> on_undone_write_;
   bool has_index_ = false;  // In find_moved_pages().
+  std::map<VmId, VersionOrder> orders_;
   std::set<VmId> reserved_vms_;
   std::set<VmId> removed_vms_;              // Although the registry lists them.
   std::map<VmId, uint64_t> unknown_pages_;  // Current ones, of VMs that the registry does not list.

@@ -42,13 +42,19 @@ struct Offer {
   std::string cost;
 };
 
+// A root that was deleted may have been the only record of a write, just as one that a restore
+// took.
+const char* what_befell_etcd(const Verdict& verdict) {
+  return verdict.lacks_root ? "etcd has lost this host's record" : "etcd was restored";
+}
+
 Offer offer_at(const Verdict& verdict, const Evidence::Disk& disk) {
   const bool is_blank = disk.counter == CommitCounter{};
   switch (verdict.obstacle) {
     case Obstacle::restore:
-      return {
-          "an operator: etcd was restored, and may have forgotten that this disk is out of date",
-          pb::TRUST_DISK, kCostOfTrust};
+      return {fmt::format("an operator: {}, and may have forgotten that this disk is out of date",
+                          what_befell_etcd(verdict)),
+              pb::TRUST_DISK, kCostOfTrust};
     case Obstacle::maybe_not_new:
       return {
           "an operator: its disk is empty, etcd was restored, and only its config says that it "
@@ -57,6 +63,11 @@ Offer offer_at(const Verdict& verdict, const Evidence::Disk& disk) {
           "If this host has ever used a pool, the VMs and pages that it has there, or the "
           "writes that it takes from now on, will be lost. Remove `has_pool = false` from its "
           "config instead. Otherwise nothing is lost."};
+    case Obstacle::forgotten_set:
+      return {
+          "an operator: it has no pool, and etcd has gone back, so it may have forgotten that this "
+          "disk is out of date",
+          pb::TRUST_DISK, kCostOfTrust};
     case Obstacle::lost_witnesses:
       return {
           "an operator: too many pool nodes that could confirm its disk have left, or have "
@@ -91,11 +102,13 @@ Offer offer_at(const Verdict& verdict, const Evidence::Disk& disk) {
   }
 }
 
-const char* reason_for(Doubt doubt) {
-  switch (doubt) {
+std::string reason_for(const Verdict& verdict) {
+  switch (verdict.doubt) {
     case Doubt::restore:
-      return "an operator: it has lost its disk, and since etcd was restored, nothing shows that "
-             "the pool still has its newest lists of pages and VMs";
+      return fmt::format(
+          "an operator: it has lost its disk, and since {}, nothing shows that "
+          "the pool still has its newest lists of pages and VMs",
+          what_befell_etcd(verdict));
     case Doubt::unannounced_restore:
       return "an operator: it has lost its disk, and only etcd shows that the pool still has "
              "its newest list of pages. Unless etcd was restored, emptied or put on old disks, "
@@ -220,6 +233,7 @@ Task<Result<StartPlan>> Start::run() {
 
 Result<Evidence> Start::gather() {
   Evidence evidence{.machine = owner_.machine,
+                    .hardware = owner_.hardware,
                     .has_pool = owner_.has_pool,
                     .has_external_etcd = machine_.etcd.is_external};
   survey_.add_to(evidence);
@@ -307,11 +321,10 @@ Task<> Start::take_epoch(StoredRoot stored, uint32_t above, bool is_new_host) {
   const Epoch epoch = make_epoch(last_tried_, machine_.loop.random() % INT32_MAX + 1);
   pb::LedgerRoot root = stored.root;
   root.set_epoch(std::to_underlying(epoch));
-  name_machine(root, stored.root, owner_.machine);
+  name_machine(root, stored.root, owner_);
   root.set_issued_in(era_.restore());
-  // etcd can have forgotten nothing of a host that is new in a cluster that was never restored.
-  pb::RollCall roll_call =
-      is_new_host && era_.is_new_cluster() ? roll_call_in(era_) : stored.record.roll_call();
+  // etcd has forgotten nothing of a new host. After a restore, every pool node has said that it is.
+  pb::RollCall roll_call = is_new_host ? roll_call_in(era_) : stored.record.roll_call();
   wait_.set("etcd, to record its start");
   if (co_await swap_root(machine_, owner_, std::move(stored), std::move(root),
                          std::move(roll_call)))
@@ -350,12 +363,12 @@ Task<bool> Start::inherit(const Evidence& evidence, StartPlan& plan) {
   heir.is_newest = plan.verdict.doubt == Doubt::none;
   if (plan.verdict.action != Action::recover) co_return true;
 
+  heir.has_living_guests = !plan.verdict.follows_other_boot;
   heir.known_segments = find_known_segments(index_, heir.catalog);
-  Serial number;
   for (const auto& [node, sealed] : survey_.manifests()) {
     auto manifest = open_manifest(owner_.secret, owner_.id, sealed);
-    if (!manifest || decode(sealed.number()) <= number) continue;
-    number = decode(sealed.number());
+    if (!manifest || decode(sealed.number()) <= heir.manifest_number) continue;
+    heir.manifest_number = decode(sealed.number());
     heir.manifest = std::move(*manifest);
   }
   auto vms = co_await find_vms(Registry(machine_.etcd), owner_.id, heir.manifest);
@@ -421,7 +434,7 @@ bool Start::settle_doubt(const Evidence& evidence, StartPlan& plan) {
   if (doubt == Doubt::lost || doubt == Doubt::mixed || (doubt != Doubt::upgrade && has_swap_disk))
     std::swap(orders[0], orders[1]);
   offered_ = Obstacle::none;
-  wait_.set(reason_for(doubt), orders[0].first, orders[0].second, orders[1].first,
+  wait_.set(reason_for(plan.verdict), orders[0].first, orders[0].second, orders[1].first,
             orders[1].second);
   return false;
 }

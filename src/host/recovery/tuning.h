@@ -21,6 +21,8 @@ constexpr int kRecoveredSegmentsPerCommit = 4096;
 // A busy VM takes years to swap out so many pages. Two runs begin this close once in 60 million
 // times.
 constexpr uint64_t kMaxVersionsPerRun = uint64_t{1} << 36;
+// A disk can order the versions of so many runs that changed anything. Each takes 8 bytes.
+constexpr int kOrderedRuns = 64;
 
 // How long a restart waits for etcd and the pool to object, once the rollback marker has confirmed
 // that the disk is current. It adds to a restart while they are unreachable.

@@ -184,7 +184,9 @@ std::optional<std::vector<PoolNodeId>> awaited_nodes(const Evidence& evidence,
 // A start that has taken an epoch may serve at any moment, so it counts as the host's last place.
 // But one in a backup has ended with its era, unless it had fenced the pool by then.
 // No boot recurs, so one that came between two starts in this boot was a clone's.
-bool ran_elsewhere(const Evidence& evidence, const pb::LedgerRoot& root, const Findings& found) {
+// Other hardware may be a repaired machine's, which gives nothing up if its disk is current.
+bool ran_elsewhere(const Evidence& evidence, const pb::LedgerRoot& root, const Findings& found,
+                   bool is_disk_current) {
   const HostMachine& own = evidence.machine;
   const pb::LedgerHead& top = found.top;
   const bool has_ended = evidence.etcd && root.issued_in() != evidence.etcd->era.restore() &&
@@ -193,10 +195,14 @@ bool ran_elsewhere(const Evidence& evidence, const pb::LedgerRoot& root, const F
       (incarnation_of(Epoch{root.epoch()}) > top.counter().incarnation() && !has_ended) ||
       top.counter().machine() == 0;
   const MachineId last{is_root_later ? root.machine() : top.counter().machine()};
-  return (last != own.id && last != MachineId::unknown) || is_former_boot(root, own.boot);
+  const HardwareId hardware{is_root_later ? root.hardware() : top.hardware()};
+  const bool was_on_a_clone = are_different(hardware, evidence.hardware) &&
+                              BootId{is_root_later ? root.boot() : top.boot()} != own.boot;
+  return (last != own.id && last != MachineId::unknown) || is_former_boot(root, own.boot) ||
+         (was_on_a_clone && !is_disk_current);
 }
 
-// A clone cannot be told from the same machine in an earlier boot.
+// A clone may look just like this machine in an earlier boot, down to its hardware.
 bool may_hold_lease(const HostMachine& own, const pb::LedgerHead& head) {
   const auto differs = [](uint64_t named, auto id) {
     return named != 0 && named != std::to_underlying(id);
@@ -329,12 +335,17 @@ Verdict judge(const Evidence& evidence) {
 
   const pb::LedgerRoot& root =
       evidence.etcd ? evidence.etcd->root : pb::LedgerRoot::default_instance();
+  verdict.follows_other_boot =
+      may_hold_lease(evidence.machine, found.top) || may_hold_lease(evidence.machine, root.head());
   // A start on another machine leaves its traces only in etcd and on two nodes.
-  verdict.outlasts_lease = (is_restored && !is_new_host && may_have_lost_a_pair(evidence, found)) ||
-                           may_hold_lease(evidence.machine, found.top) ||
-                           may_hold_lease(evidence.machine, root.head());
-  if (is_blocked_by(Obstacle::other_machine,
-                    !evidence.machine.takes_over && ran_elsewhere(evidence, root, found)))
+  verdict.outlasts_lease = verdict.follows_other_boot ||
+                           (is_restored && !is_new_host && may_have_lost_a_pair(evidence, found));
+  const bool is_current = verdict.action == Action::reboot;
+  verdict.lacks_root = is_restored && !root.head().has_counter() &&
+                       (era.is_new_cluster() || (root.epoch() == 0 && !is_blank &&
+                                                 disk.state.confirmed_after() == era.restore()));
+  if (is_blocked_by(Obstacle::other_machine, !evidence.machine.takes_over &&
+                                                 ran_elsewhere(evidence, root, found, is_current)))
     return verdict;
   if (!evidence.etcd) {
     verdict.action = Action::resume;
@@ -391,6 +402,9 @@ Verdict judge(const Evidence& evidence) {
       evidence.overruled.contains(Obstacle::restore) ||
       is_blocked_by(Obstacle::maybe_not_new,
                     is_restored && !has_pool && evidence.members.size() < 2) ||
+      // ORDER_FOR_A_FORGOTTEN_SET
+      is_blocked_by(Obstacle::forgotten_set,
+                    !has_pool && evidence.members.empty() && found.has_later_set) ||
       is_blocked_by(Obstacle::lost_witnesses,
                     has_lost_majority || (may_have_gone_back && found.lost_heads() >= 2) ||
                         (is_behind && reached.last_change() == kUnknownChange)))

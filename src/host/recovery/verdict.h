@@ -19,6 +19,7 @@ enum class Obstacle : uint8_t {
   other_machine,      // It needs --take-over.
   restore,            // Or trust-disk.
   maybe_not_new,      // Likewise: only its config says that no pool has its pages.
+  forgotten_set,      // Likewise: it has no pool, and etcd has gone back.
   lost_witnesses,     // Likewise.
   other_last_writes,  // Likewise.
   old_by_a_backup,    // Or discard-pages.
@@ -48,6 +49,7 @@ struct Evidence {
   };
 
   HostMachine machine;
+  HardwareId hardware = HardwareId::unknown;
   bool has_pool = true;
   bool has_external_etcd = false;
   Disk disk;
@@ -75,6 +77,8 @@ struct Verdict {
   Action action = Action::reboot;        // With an obstacle, by the evidence so far.
   Doubt doubt = Doubt::none;             // For the last two actions.
   bool outlasts_lease = false;           // A daemon on another machine may still have one.
+  bool follows_other_boot = false;       // The host last ran there, or before a reboot.
+  bool lacks_root = false;               // etcd has lost it, although it was not restored.
   bool may_have_rival = false;           // A successor, of which only its own daemon could tell.
   bool guests_can_settle_doubt = false;  // Paged ones can, for their own pages.
   bool is_mixed = false;                 // See StartState.

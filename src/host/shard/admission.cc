@@ -81,7 +81,11 @@ Admission::Admission(Machine machine, const ShardOptions& options, uint32_t inca
     if (!state.is_being_removed) open(state);
   }
   last_removal_ = publish_manifest();
-  scope_.spawn(finish_removal());
+  for (const auto& [id, state] : index_.vms()) {
+    if (!state.is_being_removed) continue;
+    rare_path<"host: a removal is finished after a restart">();
+    scope_.spawn(discard(id));
+  }
   scope_.spawn(registry_sync_loop());
   scope_.spawn(tombstone_sweep_loop());
 }
@@ -105,6 +109,8 @@ Task<Result<>> Admission::remove(std::string name, bool is_abandoned) {
 
 Task<Result<>> Admission::set_quota(std::string name, uint64_t quota_bytes,
                                     std::optional<uint64_t> swap_rate_bytes) {
+  if (quota_bytes == 0 && swap_rate_bytes)
+    return one_at_a_time(set_rate_now(std::move(name), *swap_rate_bytes));
   return one_at_a_time(set_quota_now(std::move(name), quota_bytes, swap_rate_bytes));
 }
 
@@ -117,6 +123,7 @@ Task<Result<>> Admission::one_at_a_time(Task<Result<>> work) {
   });
   const Result<> result = co_await work;
   registry_may_differ_ |= failed_with(result, Code::unreachable);
+  if (has_unneeded_backing_) release_unneeded_backing();
   co_return result;
 }
 
@@ -158,7 +165,11 @@ Task<Result<>> Admission::remove_now(std::string name, bool is_abandoned) {
   index_writer_.append(change);
   co_await index_writer_.durable();
   last_removal_ = publish_manifest();
-  std::ignore = co_await discard(VmId{spec.id()});
+  scope_.spawn(discard(VmId{spec.id()}));
+  for (const Time end = loop_.now() + tuning::kDiscardPatience;
+       index_.find(VmId{spec.id()}) && loop_.now() < end;)
+    co_await discarded_.wait(end);
+  release_unneeded_backing();
   if (const auto recorded = co_await record_removals(); !recorded) co_return recorded;
   if (!co_await ledger_.await_manifest(last_removal_)) {
     std::ignore = co_await mark_removed(spec);
@@ -227,7 +238,8 @@ Task<Result<>> Admission::record_removals() {
 
 // Forgetting millions of pages in one commit would hold up the loop for most of a second. A slice
 // in which a page is being moved is left to the last commit.
-Task<Result<>> Admission::discard(VmId id) {
+Task<> Admission::discard(VmId id) {
+  ++discards_;
   VmState& vm = *index_.find(id);
   const PageTable& table = vm.table;
   Time turn_end = loop_.now() + tuning::kRemovalTimePerCommit;
@@ -248,18 +260,15 @@ Task<Result<>> Admission::discard(VmId id) {
   change.add_vms_removed(vm.spec.id());
   index_writer_.append(change);
   co_await index_writer_.durable();
-  release_unneeded_backing();
-  co_return {};
+  // An operation that is under way may have reserved room for what the index does not show yet.
+  busy_ ? void(has_unneeded_backing_ = true) : release_unneeded_backing();
+  --discards_;
+  discarded_.notify();
 }
 
-// Only one can be unfinished, since removals take turns, and this one goes first.
-Task<> Admission::finish_removal() {
-  for (const auto& [id, vm] : index_.vms()) {
-    if (!vm.is_being_removed) continue;
-    rare_path<"host: a removal is finished after a restart">();
-    std::ignore = co_await one_at_a_time(discard(id));
-    co_return;
-  }
+const VmState* Admission::find_living(VmId id) const {
+  const VmState* vm = index_.find(id);
+  return vm && !vm->is_being_removed ? vm : nullptr;
 }
 
 // Only `unreachable` leaves in doubt which quota the registry has. An unchanged quota is written
@@ -297,6 +306,23 @@ Task<Result<>> Admission::set_quota_now(std::string name, uint64_t quota_bytes,
   co_return result;
 }
 
+// For a guest's start, which must not wait for etcd. A rate reserves nothing, so the registry may
+// learn of it later.
+Task<Result<>> Admission::set_rate_now(std::string name, uint64_t swap_rate_bytes) {
+  const auto found = vms_.find(name);
+  if (found == vms_.end()) co_return no_such_vm(name);
+  pb::HostChange change;
+  pb::VmSpec& spec = *change.add_quotas_changed() = found->second->spec();
+  spec.set_swap_rate_bytes(swap_rate_bytes);
+  *spec.mutable_quota_change() = encode(Serial{ledger_.epoch(), ++admissions_});
+  index_writer_.append(change);
+  co_await index_writer_.durable();
+  registry_may_differ_ = true;
+  co_await ledger_.record(loop_.now() + tuning::kRemovalRecordTimeout);
+  co_await record_in_manifest();
+  co_return {};
+}
+
 // The guest may have gone on writing. And a recovery also finds the dead pages that no catalog has
 // reported yet, and would raise the quota to hold them.
 Task<Result<>> Admission::fits_after_recovery(const VmState& vm, uint64_t quota_bytes) {
@@ -332,8 +358,18 @@ Result<> Admission::validate(const pb::VmSpec& spec) const {
   return check_size(spec);
 }
 
-// Reserves memory, journal room and pool space for a new VM, or for a VM's new quota.
+// Reserves memory, journal room and pool space for a new VM, or for a VM's new quota. It waits for
+// the room of removed VMs only if it cannot do without.
 Task<Result<>> Admission::reserve(pb::VmSpec spec) {
+  for (;;) {
+    const size_t discards = discards_;
+    const Result<> reserved = co_await try_to_reserve(spec);
+    if (discards == 0 || !failed_with(reserved, Code::no_space)) co_return reserved;
+    while (discards_ == discards) co_await discarded_.wait();
+  }
+}
+
+Task<Result<>> Admission::try_to_reserve(pb::VmSpec spec) {
   if (const auto valid = check_quota(spec); !valid) co_return valid;
   const VmState* present = index_.find(VmId{spec.id()});
   if (present && spec.quota_bytes() <= present->spec.quota_bytes()) co_return {};
@@ -364,7 +400,11 @@ Task<Result<>> Admission::reserve(pb::VmSpec spec) {
 }
 
 uint64_t Admission::room_bytes() const {
-  const Footprint present = total_footprint(index_);
+  Footprint present;
+  for (const auto& [id, vm] : index_.vms()) {
+    if (!vm.is_being_removed)
+      present += Footprint::of_vm(vm.spec.size_bytes(), vm.spec.quota_bytes());
+  }
   const auto would_fit = [&](uint64_t pages) {
     Footprint total = present;
     total += Footprint::of_vm(pages * kPageSize, pages * kPageSize);
@@ -395,6 +435,7 @@ uint64_t Admission::backing() const {
 }
 
 void Admission::release_unneeded_backing() {
+  has_unneeded_backing_ = false;
   credit_.lower_reservation(backing());
   reservation_may_differ_ = true;
 }
@@ -442,7 +483,7 @@ Task<Result<>> Admission::record_sweep() {
   if (const auto recorded = co_await record_in_registry(); !recorded) co_return recorded;
   pb::SweepRecord sweep;
   *sweep.mutable_last_admission() = encode(Serial{ledger_.epoch(), admissions_});
-  for (const auto& [id, vm] : index_.vms()) sweep.add_vms(std::to_underlying(id));
+  for (const auto& [name, vm] : vms_) sweep.add_vms(vm->spec().id());
   co_return co_await registry_.put_sweep(options_.owner, std::move(sweep));
 }
 
@@ -452,7 +493,7 @@ Task<Result<>> Admission::restore_tombstones() {
   const auto present = co_await registry_.tombstones(options_.owner);
   if (!present) co_return fail(present);
   std::vector<VmId> missing = index_.removed_vms();
-  std::erase_if(missing, [&](VmId vm) { return index_.find(vm) || present->contains(vm); });
+  std::erase_if(missing, [&](VmId vm) { return find_living(vm) || present->contains(vm); });
   if (missing.empty()) co_return {};
   // Earlier removals than the index remembers have lost their tombstones too.
   const bool has_forgotten = index_.removed_vms().size() >= tuning::kRememberedRemovals;
@@ -472,7 +513,7 @@ Task<Result<>> Admission::sync_registry() {
   if (const auto current = co_await check_no_successor(); !current) co_return current;
   std::set<uint64_t> in_sync;
   for (const pb::VmSpec& spec : *listed) {
-    const VmState* vm = index_.find(VmId{spec.id()});
+    const VmState* vm = find_living(VmId{spec.id()});
     if (vm && vm->spec.SerializeAsString() == spec.SerializeAsString()) in_sync.insert(spec.id());
     if (vm) continue;
     if (const auto recorded = co_await record_removals(); !recorded) co_return recorded;

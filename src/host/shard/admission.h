@@ -5,7 +5,9 @@
 // that names are unique in the cluster and the list survives the loss of the disk. The registry may
 // be restored from a backup, so a removal is done only once the pool has a manifest without the VM.
 // The manifest has each VM's record too, and the other operations wait for it if the pool answers.
-// No operation succeeds before its commit is recorded, or an old disk could undo it unnoticed.
+// A removed VM's pages are *discarded* beside later operations, and are charged until they are
+// gone. No operation succeeds before its commit is recorded, or an old disk could undo it
+// unnoticed.
 #pragma once
 
 #include "host/ledger/ledger.h"
@@ -37,11 +39,13 @@ class Admission {
   Task<Result<>> add(pb::VmSpec spec);
   Task<Result<>> remove(std::string name, bool is_abandoned);  // See Shard.
   Task<Result<>> confirm_removals();                           // See Shard.
+  // Without a quota, which is zero, only the rate is set. That needs neither etcd nor the pool.
   Task<Result<>> set_quota(std::string name, uint64_t quota_bytes,
                            std::optional<uint64_t> swap_rate_bytes);
   // Brings etcd's records of the VMs up to date, as it does by itself now and then.
   Task<Result<>> sync_now() { return one_at_a_time(sync_registry()); }
 
+  bool is_discarding() const { return discards_ > 0; }
   const Vms& vms() const { return vms_; }
   // An estimate of the largest VM that add() would take, with a quota of its whole size.
   uint64_t room_bytes() const;
@@ -52,16 +56,18 @@ class Admission {
   Task<Result<>> remove_now(std::string name, bool is_abandoned);
   Task<Result<>> set_quota_now(std::string name, uint64_t quota_bytes,
                                std::optional<uint64_t> swap_rate_bytes);
+  Task<Result<>> set_rate_now(std::string name, uint64_t swap_rate_bytes);
   Task<Result<>> fits_after_recovery(const VmState& vm, uint64_t quota_bytes);
   Result<> validate(const pb::VmSpec& spec) const;
   Task<Result<>> reserve(pb::VmSpec spec);
+  Task<Result<>> try_to_reserve(pb::VmSpec spec);
   Task<bool> await_journal_room();
   uint64_t backing() const;
   void release_unneeded_backing();
   void open(VmState& state);
   Task<> registry_sync_loop();
-  Task<Result<>> discard(VmId id);
-  Task<> finish_removal();
+  Task<> discard(VmId id);
+  const VmState* find_living(VmId id) const;
   uint64_t publish_manifest();
   Task<> record_in_manifest();
   Task<Result<>> give_up_name(pb::VmSpec spec);
@@ -93,7 +99,10 @@ class Admission {
   bool busy_ = false;
   bool registry_may_differ_ = true;
   bool reservation_may_differ_ = false;
+  bool has_unneeded_backing_ = false;
   Signal idle_;
+  size_t discards_ = 0;  // Under way.
+  Signal discarded_{loop_};
   Scope scope_;
 };
 

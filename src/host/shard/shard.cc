@@ -40,7 +40,8 @@ struct Shard::Parts {
   Callbacks callbacks;
   bool is_preloaded;
   std::shared_ptr<StoredIndex> stored;
-  LedgerOwner owner{options.owner, options.secret, options.host_machine, options.has_pool};
+  LedgerOwner owner{options.owner, options.secret, options.host_machine, options.has_pool,
+                    options.hardware};
   StartWait wait{machine.loop};
   Lease lease{machine.loop};
   ShardStats stats;
@@ -87,6 +88,12 @@ struct Shard::Parts {
     return fail(Code::unreachable, "the host waits for " + wait.status().waiting_for());
   }
 
+  bool needs_lease() {
+    const auto is_swap_disk = [](const auto& it) { return it.second.is_swap_disk(); };
+    return lease.is_awaited() ||
+           (admission && ledger->lacks_lease() && std::ranges::any_of(index.vms(), is_swap_disk));
+  }
+
   Task<> begin_epoch(const StartPlan& plan);
   Task<> carry_out(StartPlan plan);
   Task<> abandon_epoch();
@@ -127,6 +134,7 @@ Task<> Shard::Parts::begin_epoch(const StartPlan& plan) {
   }
   start_state.set_may_have_moved((earlier.may_have_moved() && index_writer.is_unchanged()) ||
                                  verdict.outlasts_lease);
+  add_version_seed(earlier, index_writer.is_unchanged(), machine.loop.random(), start_state);
   pb::HostChange change;
   if (verdict.action == Action::resume) {
     start_state.set_first_epoch(
@@ -303,8 +311,9 @@ Task<std::string> Shard::Parts::record_again(uint64_t restore) {
 }
 
 std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
-  auto vm = std::make_unique<Vm>(machine.loop, state, index_writer, dram, *reader, *writer,
-                                 *promoter, throttle, stats.swaps);
+  auto vm =
+      std::make_unique<Vm>(machine.loop, state, version_base(start_state, state.id()), index_writer,
+                           dram, *reader, *writer, *promoter, *releaser, throttle, stats.swaps);
   callbacks.on_open(vm->backends(*policy, budget, eviction_window, lease));
   return vm;
 }
@@ -398,6 +407,10 @@ Task<Result<>> Shard::remove_vm(std::string name, bool is_abandoned) {
 
 Task<Result<>> Shard::check_disk() { return parts_->journal.check_disk(); }
 
+bool Shard::is_discarding() const {
+  return parts_->admission && parts_->admission->is_discarding();
+}
+
 Task<Result<>> Shard::confirm_removals() {
   if (!parts_->admission) co_return parts_->not_serving();
   co_return co_await parts_->admission->confirm_removals();
@@ -412,6 +425,10 @@ Task<Result<>> Shard::set_quota(std::string name, uint64_t quota_bytes,
 PageLocation Shard::location_of(VmId vm, PageNo page) const {
   const VmState* state = parts_->index.find(vm);
   return state ? state->table.get(page).location : PageLocation::lost();
+}
+
+Serial Shard::name_of(SegmentHandle segment) const {
+  return parts_->index.segments().at(segment).name;
 }
 
 pb::PageMap Shard::map_of(const std::string& vm,
@@ -447,7 +464,7 @@ pb::ShardStatus Shard::status() const {
   status.set_joins_no_pool(!parts.options.has_pool && parts.links->all().empty());
   if (parts.ledger->awaits_order()) {
     status.set_waiting_for(parts.ledger->roll_call_waits_for());
-  } else if (parts.lease.is_awaited()) {
+  } else if (parts.needs_lease()) {
     status.set_awaits_lease(true);
     status.set_waiting_for(parts.ledger->lease_waits_for() + ", to serve its swap disks");
   } else {
@@ -464,7 +481,7 @@ Result<> Shard::override_start(pb::Remedy remedy, const std::optional<std::strin
     parts_->ledger->take_order();
     return {};
   }
-  if (remedy == pb::TRUST_DISK && parts_->lease.is_awaited()) {
+  if (remedy == pb::TRUST_DISK && parts_->needs_lease()) {
     spdlog::warn("an operator lets swap disks answer without a lease");
     parts_->lease.waive();
     return {};

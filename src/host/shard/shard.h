@@ -49,6 +49,7 @@ class Shard {
   // The removal of an abandoned VM makes no other copy of the disk old. The host may be on the
   // wrong one, and would remove that VM from the right one too.
   Task<Result<>> remove_vm(std::string name, bool is_abandoned = false);
+  bool is_discarding() const;  // Whether a removed VM's pages are still being freed.
   // Fails while a VM that is gone from here could still come back after the loss of the disk.
   Task<Result<>> confirm_removals();
   // Looks at the disk itself, whose loss the shard would otherwise notice only later.
@@ -65,6 +66,7 @@ class Shard {
   pb::ShardStatus status() const;
   // Of an open VM. `in_guest` says which pages a memory guest holds.
   pb::PageMap map_of(const std::string& vm, const std::function<bool(PageNo)>& in_guest) const;
+  Serial name_of(SegmentHandle segment) const;
   PageLocation location_of(VmId vm, PageNo page) const;  // Of an open VM. For the simulator.
   uint64_t dram_tier_bytes() const;                      // What it holds. For the simulator.
 

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/hardware_id.h"
 #include "base/ids.h"
 #include "base/units.h"
 #include "format/catalog_update.h"
@@ -16,6 +17,7 @@ struct ShardOptions {
   std::string cluster;  // The cluster's name, which marks its disks.
   OwnerId owner{};
   HostMachine host_machine;
+  HardwareId hardware = HardwareId::unknown;
   Bytes secret;          // The host's; each VM's key is derived from it. It must outlive the disk.
   bool has_pool = true;  // If so, an empty list of pool members proves nothing.
   uint64_t dram_bytes = 0;

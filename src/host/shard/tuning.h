@@ -29,6 +29,8 @@ constexpr RetryPolicy kJournalRoomRetry{.delay = 30ms, .timeout = 3s};
 // A removal submits frees for this long, and then waits for their commit, which takes a few times
 // as long to apply.
 constexpr Duration kRemovalTimePerCommit = 300us;
+// It waits this long for the last of them, and then lets the next operation begin.
+constexpr Duration kDiscardPatience = 2s;
 // How long a removal waits for its commit to be recorded, before it asks to be repeated.
 constexpr Duration kRemovalRecordTimeout = 5s;
 // How often it tries to record its commit in etcd, since a busy etcd may miss one deadline.

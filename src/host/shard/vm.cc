@@ -3,6 +3,7 @@
 #include "base/deferred.h"
 #include "base/rare_path.h"
 #include "host/index/changes.h"
+#include "host/recovery/kept_pages.h"
 #include "host/shard/page_map.h"
 #include "host/shard/recorded_read.h"
 #include "host/shard/tuning.h"
@@ -10,9 +11,9 @@
 
 namespace tierswap {
 
-// Versions count on from a random point, so none is reused even if the disk has gone back in time.
-Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
-       PageWriter& writer, Promoter& promoter, SwapThrottle& throttle, SwapStats& stats)
+Vm::Vm(Loop& loop, VmState& state, uint64_t version_base, IndexWriter& index_writer, DramTier& dram,
+       PageReader& reader, PageWriter& writer, Promoter& promoter, Releaser& releaser,
+       SwapThrottle& throttle, SwapStats& stats)
     : loop_(loop),
       state_(state),
       index_writer_(index_writer),
@@ -20,9 +21,10 @@ Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, Pa
       reader_(reader),
       writer_(writer),
       promoter_(promoter),
+      releaser_(releaser),
       account_(throttle, state.spec),
       stats_(stats),
-      last_version_(loop.random() % (kHeldVersionBit - (uint64_t{1} << 56))) {
+      last_version_(version_base) {
   if (state.spec.is_memory()) last_version_ |= kMemoryVersionBit;
   if (holder_user_) last_version_ |= kHeldVersionBit;
   state.pending_guest = state.guest;
@@ -257,6 +259,7 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
   co_await (submitted_any ? index_writer_.durable() : loop_.yield());
   // That includes an earlier free, for which a page was skipped.
   if (state_.is_swap_disk()) co_await writer_.unrecorded().await_recorded(state_.id(), pages);
+  if (state_.is_swap_disk()) co_await releaser_.catch_up();
   // The next guest needs this; see accept_guest().
   if (!state_.guest_checks_versions && !has_pages())
     co_return co_await writer_.await_unlisted(state_.id(), renewed_deadline());
@@ -384,6 +387,7 @@ bool Vm::accept_guest(GuestClaim noted) {
   }
   state_.guest_mark = state_.pending_guest.mark();
   state_.is_disowned = false;
+  charge_surplus();
   awaits_guest_ = has_refused_guest_ = false;
   guest_accepted_.notify();
   // Inverted, so that release 0.1.0 refuses it: that would recover dead pages, and check no
@@ -393,12 +397,29 @@ bool Vm::accept_guest(GuestClaim noted) {
   return true;
 }
 
+uint64_t Vm::surplus_pages() const {
+  const uint64_t used = state_.used_pages();
+  return may_have_surplus_ ? used - std::min(used, spec().quota_bytes() / kPageSize) : 0;
+}
+
+// The guest needs what is left. It has freed the rest.
+void Vm::charge_surplus() {
+  if (has_surplus()) {
+    pb::HostChange change;
+    raise_quota(change, state_.spec, state_.used_pages());
+    state_.spec.set_quota_bytes(state_.used_pages() * kPageSize);
+    index_writer_.append(change);
+  }
+  may_have_surplus_ = false;
+}
+
 // A recovery on an old disk has kept the pages of an earlier guest. The present one keeps its
 // claim, since its own disk may come back, but reads and stores nothing until those pages are gone.
+// They become lost and not zeros, since it may have saved its own in their place.
 Task<> Vm::pass_to_later_guest() {
   co_await loop_.yield();
   while (writer_.has_listed_pages(state_.id()) || has_pages()) {
-    std::ignore = co_await free({0, state_.table.pages()}, kNever);
+    co_await lose_pages(index_writer_, state_, &PageLocation::is_stored);
     std::ignore = co_await writer_.await_unlisted(state_.id(), kNever);
   }
   index_writer_.set_guest(state_, {.swap_outs = state_.pending_guest.swap_outs});
@@ -502,7 +523,7 @@ Task<> Vm::shed_copies(uint64_t max_pages) {
 }
 
 void Vm::consider_promoting(PageNo page, const PackedPage& contents) {
-  if (!location_of(page).in_pool()) return;
+  if (!location_of(page).in_pool() || !account_.allows_optional_writes()) return;
   if (!state_.ranking->promotes(state_.table.heat_or_none(page), loop_.now())) return;
   promotions_.spawn(promoter_.promote(state_, page, contents));
 }
@@ -511,8 +532,8 @@ pb::VmStatus Vm::status() const {
   pb::VmStatus status;
   *status.mutable_spec() = state_.spec;
   status.set_dram_pages(state_.dram_pages);
-  status.set_local_pages(state_.local_pages);
-  status.set_pool_pages(state_.pool_pages);
+  status.set_pool_pages(std::min(state_.pool_pages, used_pages()));
+  status.set_local_pages(used_pages() - status.pool_pages());
   status.set_swap_ins(swap_ins_);
   status.set_swap_outs(swap_outs_);
   status.set_shortage(shortage());

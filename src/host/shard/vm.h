@@ -6,6 +6,7 @@
 #pragma once
 
 #include "host/mover/promoter.h"
+#include "host/mover/releaser.h"
 #include "host/shard/shard_stats.h"
 #include "host/store/page_reader.h"
 #include "host/swap/backend.h"
@@ -15,12 +16,13 @@ namespace tierswap {
 
 class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCache, Backpressure {
  public:
-  Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
-     PageWriter& writer, Promoter& promoter, SwapThrottle& throttle, SwapStats& stats);
+  Vm(Loop& loop, VmState& state, uint64_t version_base, IndexWriter& index_writer, DramTier& dram,
+     PageReader& reader, PageWriter& writer, Promoter& promoter, Releaser& releaser,
+     SwapThrottle& throttle, SwapStats& stats);
   ~Vm() override { stats_.wait_of_former_vms += waited_; }
 
   const pb::VmSpec& spec() const override { return state_.spec; }
-  uint64_t used_pages() const override { return state_.used_pages(); }
+  uint64_t used_pages() const override { return state_.used_pages() - surplus_pages(); }
 
   Task<Result<SwappedIn>> swap_in(PageNo page, Need need) override;
   Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) override;
@@ -57,6 +59,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   void recall_as_memory() override;
   std::optional<uint32_t> holder_user() const override { return holder_user_; }
   void record_holder_user(std::optional<uint32_t> user) override;
+  bool has_surplus() const override { return surplus_pages() > 0; }
   bool accept_guest(GuestClaim noted) override;
   GuestClaim claim() const override;
   void note_guest_checks_versions() override { state_.guest_checks_versions = true; }
@@ -89,6 +92,8 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   void note_read(PageNo page, Tier from, const PackedPage& contents);
   void note_swap_out(PageNo page, const PackedPage& contents, Change change);
   Task<> free_local_pages(PageRange pages, Time deadline);
+  uint64_t surplus_pages() const;
+  void charge_surplus();
   void make_next_guest();
   Task<> pass_to_later_guest();
   Task<> fetch_into_dram(PageNo page);
@@ -106,6 +111,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   PageReader& reader_;
   PageWriter& writer_;
   Promoter& promoter_;
+  Releaser& releaser_;
   SwapThrottle::Account account_;
   SwapStats& stats_;
   std::atomic<uint64_t> last_version_;
@@ -114,6 +120,9 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   uint64_t guest_signature_ = 0;
   uint64_t accepted_swap_outs_ = 0;  // What the guest had noted, which no claim may take from it.
   bool has_refused_guest_ = false;
+  // Only a recovery leaves a VM so.
+  bool may_have_surplus_ = state_.spec.is_memory() && has_lost_a_disk() &&
+                           state_.used_pages() * kPageSize > state_.spec.quota_bytes();
   // Only a memory guest's claim shows that the disk has all of its swap-outs. A reboot takes that
   // claim, and a damaged last commit then passes for torn. So a former guest's pages are not
   // read until one is accepted.

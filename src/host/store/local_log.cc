@@ -1,5 +1,6 @@
 #include "host/store/local_log.h"
 
+#include "base/deferred.h"
 #include "base/rare_path.h"
 #include "host/store/tuning.h"
 #include "io/salvage.h"
@@ -28,6 +29,10 @@ LocalLog::LocalLog(Machine machine, Journal& journal, Index& index, IndexWriter&
       filled_(machine.loop) {
   index_.on_extent_emptied = [this](ExtentId id) { free_if_closed(id); };
   journal_.on_extents_freed([this] { on_more_room(); });
+  no_progress_timer_.wait_for_drive([this] {
+    return std::min(journal_.persisting_since(),
+                    extent_reads_.empty() ? kNever : *extent_reads_.begin());
+  });
 }
 
 void LocalLog::claim_extents(const std::set<ExtentId>& live_again) {
@@ -115,6 +120,16 @@ bool LocalLog::append_batch(VmState& vm, std::span<const SealedPage> pages) {
 
 uint64_t LocalLog::free_extent_bytes() const {
   return excess(journal_.free_extents(), tuning::kCleanerReserveExtents) * extent_bytes();
+}
+
+// An open extent is taken to lose as much to rounding as a closed one. If the ends that no record
+// fits counted as room, the pacer would let the real room run out while the demoter took its time.
+uint64_t LocalLog::open_rounding_bytes() const {
+  return rounding_bytes_ * (extents_taken_ - closed_.size()) / std::max<size_t>(closed_.size(), 1);
+}
+
+uint64_t LocalLog::ready_bytes() const {
+  return free_extent_bytes() + excess(gaps_.bytes(), open_rounding_bytes());
 }
 
 uint64_t LocalLog::paced_bytes() const {
@@ -268,11 +283,21 @@ void LocalLog::note_bad_read(ExtentId extent) {
 Task<Bytes> LocalLog::read(ExtentId extent) {
   const Extent* closed = find_closed(extent);
   const auto how = closed && closed->has_read_badly ? &Nvm::read_again : &Nvm::read;
+  const auto reading = extent_reads_.insert(loop_.now());
+  const Deferred ended([&] { extent_reads_.erase(reading); });
   Salvaged image = co_await salvage(nvm_, journal_.offset_of(extent), extent_bytes(), how);
   bool fails = image.unreadable.size() == extent_bytes() / kSectorSize;
-  if (fails) fails = !(co_await nvm_.read_uncached(0, kBlockSize)).has_value();
+  if (fails) fails = !co_await can_read_any_extent();
   fails_every_read_ = fails;
   co_return std::move(image.bytes);
+}
+
+Task<bool> LocalLog::can_read_any_extent() {
+  for (size_t i = 0; i < tuning::kExtentsToProbe && !closed_.empty(); ++i) {
+    const ExtentId id = closed_[i * closed_.size() / tuning::kExtentsToProbe].id;
+    if (co_await nvm_.read_uncached(journal_.offset_of(id), kBlockSize)) co_return true;
+  }
+  co_return false;
 }
 
 uint64_t LocalLog::capacity_bytes() const {
@@ -285,7 +310,8 @@ uint64_t LocalLog::room_bytes() const {
 }
 
 int64_t LocalLog::spare_bytes() const {
-  const uint64_t needed = index_.local_live_bytes() - index_.local_cached_bytes() + rounding_bytes_;
+  const uint64_t rounding = rounding_bytes_ + open_rounding_bytes();
+  const uint64_t needed = index_.local_live_bytes() - index_.local_cached_bytes() + rounding;
   return static_cast<int64_t>(capacity_bytes() - needed);
 }
 

@@ -14,6 +14,7 @@
 #include <algorithm>
 #include <deque>
 #include <random>
+#include <set>
 
 #include "host/index/index_writer.h"
 #include "host/store/free_gaps.h"
@@ -89,7 +90,7 @@ class LocalLog {
   Task<Bytes> read(ExtentId extent);
   // A record in what that returned is bad. Later reads of the closed extent go to the device.
   void note_bad_read(ExtentId extent);
-  // Whether the last read of an extent got nothing, and the disk's first block failed as well.
+  // Whether the last read of an extent got nothing, and a sample of the others failed as well.
   bool fails_every_read() const { return fails_every_read_; }
   // Any thread may call these two.
   uint64_t offset_of(PageLocation location) const {
@@ -128,9 +129,11 @@ class LocalLog {
 
   bool has_room_for(uint32_t length) const;
   uint64_t free_extent_bytes() const;  // Without the cleaner's reserve.
-  uint64_t ready_bytes() const { return free_extent_bytes() + gaps_.bytes(); }
+  uint64_t open_rounding_bytes() const;
+  uint64_t ready_bytes() const;
   uint64_t paced_bytes() const;  // Pacing starts below this many ready bytes.
   void on_more_room();
+  Task<bool> can_read_any_extent();
   std::optional<Gap> take_gap(Writer writer, uint32_t length);
   void open(Extent extent, std::vector<Gap> gaps);
   void note_record(Extent& extent, PageRef page);
@@ -157,6 +160,7 @@ class LocalLog {
   uint32_t unplaced_length_ = 0;          // Of the last record of a guest, if it found no room.
   uint64_t unannounced_bytes_ = 0;        // Written since `filled_` was last notified.
   bool fails_every_read_ = false;
+  std::multiset<Time> extent_reads_;  // When those began that are under way.
   std::minstd_rand random_;
   WaitQueue writers_;
   Time overloaded_until_ = Time::min();

@@ -34,11 +34,11 @@ void open_all(const VmState& vm, std::span<PageCopy> copies, std::span<const Nvm
 
 }  // namespace
 
-Duration PageReader::time_tried(PageRef page, PageEntry entry) const {
+PageReader::Failures PageReader::failures_of(PageRef page, PageEntry entry) const {
   const auto found = failures_.find(page);
   const bool counts = found != failures_.end() && found->second.entry == entry &&
                       loop_.now() - found->second.last < tuning::kRecordFailuresLifetime;
-  return counts ? found->second.tried : Duration{};
+  return counts ? found->second : Failures{entry};
 }
 
 void PageReader::note_failures(PageRef page, Failures failures) {
@@ -55,7 +55,7 @@ void PageReader::note_failures(PageRef page, Failures failures) {
 Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEntry entry,
                                                 Asker asker) {
   const PageRef ref{vm.id(), page};
-  Duration tried = time_tried(ref, entry);
+  Duration tried = failures_of(ref, entry).tried;
   Time counted_until = loop_.now();
   for (Retry retry(loop_, tuning::kUnreadableRecordRetry);; co_await retry.wait()) {
     const auto record = co_await (retry.attempts() == 1 ? local_.read(entry.location)
@@ -85,6 +85,13 @@ Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEnt
     return contents.has_value();
   };
   const auto is_live = [&] { return vm.table.get(page) == entry; };
+  const PageRef ref{vm.id(), page};
+  Failures failures = purpose == Purpose::fetch ? failures_of(ref, entry) : Failures{};
+  const auto on_bad_copy = [&](PoolNodeId node, PoolReader::Attempts attempts) {
+    failures.in_pool[node] = attempts;
+    failures.last = loop_.now();
+    if (purpose == Purpose::fetch) note_failures(ref, failures);
+  };
   const Serial segment = segments_.at(entry.location.segment()).name;
   const bool is_check = purpose == Purpose::check;
   const auto read = co_await pool_.read(
@@ -94,9 +101,12 @@ Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEnt
        .accept = accept,
        .is_live = is_live,
        .if_damaged = Code::corrupt,
-       .is_uncached = is_check},
+       .is_uncached = is_check,
+       .earlier = failures.in_pool,
+       .on_bad_copy = std::ref(on_bad_copy)},
       loop_.now() + (is_check ? tuning::kPoolCopyCheckTimeout : tuning::kPoolPageReadTimeout));
   if (!read || !contents) co_return fail(read);
+  forget_failures(ref);
   co_return std::move(*contents);
 }
 
@@ -118,9 +128,11 @@ Task<Result<FetchedPage>> PageReader::fetch(VmState& vm, PageNo page, Asker aske
     }
 
     const Tier tier = entry.location.is_local() ? Tier::local : Tier::pool;
-    Task<Result<PackedPage>> reading = tier == Tier::local
-                                           ? read_local(vm, page, entry, asker)
-                                           : read_pool(vm, page, entry, Purpose::fetch);
+    Task<Result<PackedPage>> reading =
+        tier == Tier::local
+            ? read_local(vm, page, entry, asker)
+            : read_pool(vm, page, entry,
+                        asker == Asker::client ? Purpose::fetch : Purpose::read_ahead);
     auto contents = co_await reading;
     const PageEntry latest = vm.table.get(page);
     if (latest.version != entry.version) {

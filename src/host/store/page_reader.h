@@ -64,15 +64,16 @@ class PageReader {
   }
 
  private:
-  enum class Purpose : uint8_t { fetch, check };
-  // The attempts in a row at which a local record has not read right.
+  enum class Purpose : uint8_t { fetch, read_ahead, check };
+  // The attempts in a row at which a record has not read right.
   struct Failures {
     PageEntry entry;
-    Duration tried;
+    Duration tried{};  // If it is local.
     Time last;
+    PoolReader::AttemptsByNode in_pool;
   };
 
-  Duration time_tried(PageRef page, PageEntry entry) const;
+  Failures failures_of(PageRef page, PageEntry entry) const;
   void note_failures(PageRef page, Failures failures);
   Task<Result<PackedPage>> read_local(VmState& vm, PageNo page, PageEntry entry, Asker asker);
   Task<Result<PackedPage>> read_pool(VmState& vm, PageNo page, PageEntry entry, Purpose purpose);

@@ -29,6 +29,8 @@ constexpr double kMinGapDivisor = 4;
 // The pages remembered for each extent, from which the demoter estimates how cold it is. A larger
 // sample gives a better estimate, and costs 16 bytes of memory a page.
 constexpr size_t kExtentSamplePages = 24;
+// If nothing of an extent can be read, a block of so many others shows whether that is only damage.
+constexpr size_t kExtentsToProbe = 8;
 
 // While the demoter is far behind, the last of the room is paced: this part of the NVM, up to the
 // maximum. It should hold a few segments.

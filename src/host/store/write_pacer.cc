@@ -1,5 +1,7 @@
 #include "host/store/write_pacer.h"
 
+#include <queue>
+
 #include "base/deferred.h"
 #include "host/store/tuning.h"
 
@@ -37,17 +39,20 @@ Task<> WritePacer::wait(VmId vm) {
   co_await turn->future();
 }
 
-// Once one of a VM's writes is held back again, the rest are not woken. Thousands may be waiting,
-// and would take the loop's time from those that make room.
+// The VMs take turns, since no share holds them back once pacing has ended. Once one of a VM's
+// writes is held back again, the rest are not woken. Thousands may be waiting, and would take the
+// loop's time from those that make room.
 Task<> WritePacer::resume_loop() {
   while (!waiters_.empty()) {
     co_await has_room_.wait(interval_end_);
     is_resuming_ = true;
-    for (auto& [vm, queue] : waiters_) {
-      for (size_t before = SIZE_MAX; !queue.empty() && queue.size() < before;) {
-        before = queue.size();
-        Promise<>(queue.front()).set();
-      }
+    std::queue<VmId> turns;
+    for (const auto& [vm, queue] : waiters_) turns.push(vm);
+    for (; !turns.empty(); turns.pop()) {
+      const std::list<Promise<>>& queue = waiters_.at(turns.front());
+      const size_t before = queue.size();
+      if (before > 0) Promise<>(queue.front()).set();
+      if (queue.size() < before) turns.push(turns.front());
     }
     is_resuming_ = false;
     std::erase_if(waiters_, [](const auto& it) { return it.second.empty(); });

@@ -71,6 +71,10 @@ class SwapCache {
  public:
   virtual ~SwapCache() = default;
 
+  // Whether a recovery has kept more pages from an old disk than the VM's present quota. At least
+  // so many are dead, and they are not charged, but only the guest knows which. So it frees those
+  // before it is accepted. Until then nothing is read or added.
+  virtual bool has_surplus() const = 0;
   // A guest's swap-outs are not recorded off this machine, and it can write what it likes in its
   // notes. So before anything is read or stored for it, its claim must show that the stored pages
   // are its own, and that the disk has every swap-out which it has seen acknowledged. If not, it

@@ -5,32 +5,51 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <iterator>
 #include <sstream>
-#include <vector>
 
 namespace tierswap {
 namespace {
 
-// Returns when the process that has this id started, or zero if that is unknown. Empty if there is
-// none, or if it has exited and only waits for its parent.
-std::optional<uint64_t> start_of(pid_t id) {
-  // Fields of /proc/PID/stat, counted from the one after the name, which may hold any character.
-  constexpr size_t kState = 0;
-  constexpr size_t kThreads = 17;
-  constexpr size_t kStarted = 19;
+// Fields of /proc/PID/stat, counted from the one after the name, which may hold any character.
+constexpr size_t kState = 0;
+constexpr size_t kThreads = 17;
+constexpr size_t kStarted = 19;
+
+std::vector<std::string> fields_of(pid_t id) {
   std::string text;
   std::getline(std::ifstream(fmt::format("/proc/{}/stat", id)), text, '\0');
   std::istringstream rest(text.substr(text.rfind(')') + 1));
-  const std::vector<std::string> fields{std::istream_iterator<std::string>(rest), {}};
+  return {std::istream_iterator<std::string>(rest), std::istream_iterator<std::string>()};
+}
+
+// Returns when the process that has this id started, or zero if that is unknown. Empty if there is
+// none, or if it has exited and only waits for its parent.
+std::optional<uint64_t> start_of(pid_t id) {
+  const std::vector<std::string> fields = fields_of(id);
   if (fields.size() <= kStarted) {
     if (::kill(id, 0) != 0 && errno == ESRCH) return std::nullopt;
     return 0;
   }
   if (fields[kState] == "Z" && fields[kThreads] == "1") return std::nullopt;
   return std::strtoull(fields[kStarted].c_str(), nullptr, 10);
+}
+
+// Only version 2 of cgroups counts, since a process that version 1 has frozen cannot be killed.
+bool is_frozen(pid_t id) {
+  constexpr std::string_view kUnified = "0::";
+  std::ifstream groups(fmt::format("/proc/{}/cgroup", id));
+  for (std::string group; std::getline(groups, group);) {
+    if (!group.starts_with(kUnified)) continue;
+    std::ifstream events("/sys/fs/cgroup" + group.substr(kUnified.size()) + "/cgroup.events");
+    for (std::string event; std::getline(events, event);) {
+      if (event == "frozen 1") return true;
+    }
+  }
+  return false;
 }
 
 bool may_be_equal(uint64_t started, uint64_t other) {
@@ -65,6 +84,12 @@ bool ClientProcess::may_be_alive() const {
   return now && may_be_equal(started, *now);
 }
 
+bool ClientProcess::is_stopped() const {
+  const std::vector<std::string> fields = fields_of(id);
+  return is_visible() && !fields.empty() &&
+         (fields[kState] == "T" || fields[kState] == "t" || is_frozen(id)) && may_be_alive();
+}
+
 bool ClientProcess::is_same(const ClientProcess& other) const {
   if (id > 0 && numbered_in != other.numbered_in)
     return started != 0 && started == other.started && user == other.user;
@@ -72,12 +97,17 @@ bool ClientProcess::is_same(const ClientProcess& other) const {
          (is_visible() ? may_be_equal(started, other.started) : user == other.user);
 }
 
+std::vector<std::string> ClientProcess::command_line() const {
+  std::ifstream file(fmt::format("/proc/{}/cmdline", id));
+  std::vector<std::string> words;
+  for (std::string word; std::getline(file, word, '\0');) words.push_back(word);
+  return words;
+}
+
 bool ClientProcess::has_incoming_guest() const {
-  std::ifstream words(fmt::format("/proc/{}/cmdline", id));
-  for (std::string word; std::getline(words, word, '\0');) {
-    if (word == "-incoming" || word == "--incoming") return true;
-  }
-  return false;
+  return std::ranges::any_of(command_line(), [](const std::string& word) {
+    return word == "-incoming" || word == "--incoming";
+  });
 }
 
 // The descriptor is opened first, so that it is of the process whose start is then compared.
@@ -88,6 +118,13 @@ Result<> ClientProcess::kill() const {
     return fail(Code::not_found, "/proc does not show " + name());
   if (::syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0) == 0) return {};
   return fail_errno("cannot kill " + name());
+}
+
+Duration ClientProcess::age() const {
+  timespec uptime{};
+  if (started == 0 || ::clock_gettime(CLOCK_BOOTTIME, &uptime) != 0) return {};
+  const Duration tick = Duration(1s) / ::sysconf(_SC_CLK_TCK);
+  return 1s * uptime.tv_sec + Duration(uptime.tv_nsec) - tick * static_cast<int64_t>(started);
 }
 
 std::string ClientProcess::name() const {

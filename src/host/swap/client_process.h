@@ -5,7 +5,9 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "base/units.h"
 #include "io/linux/fd.h"
 
 namespace tierswap {
@@ -21,12 +23,15 @@ struct ClientProcess {
   bool is_privileged() const;
   // In doubt it is alive, since a VM that merely seems to be in use is the safe mistake.
   bool may_be_alive() const;
+  bool is_stopped() const;  // By a signal, a debugger or its cgroup. False if /proc does not say.
   // Processes without an id can be told apart only by their users, and those whose ids are of two
   // namespaces by their users and starts.
   bool is_same(const ClientProcess& other) const;
+  std::vector<std::string> command_line() const;  // Empty if /proc does not say.
   // Whether it is a QEMU whose guest comes from a migration. False if /proc does not say.
   bool has_incoming_guest() const;
   std::string name() const;
+  Duration age() const;  // Zero if /proc does not say.
   // Never hits a later process that has its id. It succeeds if the process has exited.
   Result<> kill() const;
 

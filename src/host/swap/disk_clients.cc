@@ -115,6 +115,11 @@ bool DiskClients::is_other_user_leaving(const ClientProcess& process) const {
   });
 }
 
+bool DiskClients::is_any_leaving() const {
+  return std::ranges::any_of(
+      connected_, [](const Connection* connection) { return has_hung_up(*connection->socket); });
+}
+
 Result<> DiskClients::check_client(const ClientProcess& process, Role role, bool has_pages) const {
   if (role == Role::tool && process.is_privileged()) return {};
   if (role == Role::hypervisor && !process.is_visible()) return cannot_be_told_apart();

@@ -43,6 +43,7 @@ class DiskClients {
   // Whether another user's hypervisor has hung up, and its session has yet to end. Until then one
   // of its writes may still become a page, so check_client() refuses this process.
   bool is_other_user_leaving(const ClientProcess& process) const;
+  bool is_any_leaving() const;  // The same for any client.
   // Fails, and changes nothing, if the file cannot be written. `connection` lives until remove().
   Result<> add(const Connection& connection, Role role);
   void remove(const Connection& connection);
@@ -60,6 +61,7 @@ class DiskClients {
   // The same for a memory guest.
   Result<> check_guest(const ClientProcess& process) const;
   Result<> set_guest(const ClientProcess& process, uint32_t pages);
+  const std::optional<ClientProcess>& guest() const { return guest_; }
   // The size at which this process was last admitted as the guest, or zero. It cannot forge that.
   uint32_t pages_admitted(const ClientProcess& process) const;
 

@@ -26,6 +26,7 @@ MemoryBudget::Membership::Membership(MemoryBudget& budget, User& user, bool retu
 // If the user's guest lives on, an Absentee takes its place before the loop's next turn.
 MemoryBudget::Membership::~Membership() {
   budget_.allowance_ -= user_.limit();
+  budget_.in_force_ += overdraft_;
   budget_.members_.remove(this);
 }
 
@@ -37,6 +38,11 @@ void MemoryBudget::Membership::update() {
   // The budget in force includes what absentees hold, and total() does not.
   if (budget_.absentees_ > 0 && brought > 0) budget_.put_in_force(budget_.in_force_ + brought);
   budget_.fit();
+}
+
+void MemoryBudget::Membership::set_overdraft(int64_t pages) {
+  if (std::exchange(overdraft_, pages) != pages && budget_.save_)
+    budget_.save_(budget_.published_bytes());
 }
 
 MemoryBudget::Absentee::Absentee(Reservation& its_own, int64_t limit)
@@ -86,6 +92,16 @@ void MemoryBudget::Reservation::note_guest_left() {
   budget_.just_ended_[guest_] = {pages_, budget_.loop_.now()};
 }
 
+void MemoryBudget::Reservation::inherit(Time began, std::vector<std::string> others, int64_t more) {
+  others.push_back(guest_);
+  for (const std::string& other : others) {
+    const auto ended = budget_.just_ended_.extract(other);
+    if (ended && began < ended.mapped().second + tuning::kGuestRestartTime)
+      more += ended.mapped().first;
+  }
+  budget_.just_ended_[guest_] = {more, budget_.loop_.now()};
+}
+
 MemoryBudget::MemoryBudget(Loop& loop, Sharing sharing, uint64_t in_force_bytes,
                            std::function<void(uint64_t)> save)
     : loop_(loop),
@@ -128,14 +144,16 @@ pb::MemoryBudgetStatus MemoryBudget::status(double stall_target) {
     held += member->user_.held();
     if (member->user_.is_guest()) guests.push_back(share);
   }
-  const int64_t owed = std::max<int64_t>((absentees_ > 0 ? in_force_ : granted()) - total(), 0);
+  int64_t wanted = total() + held_by_stopped_guests().value_or(0);
+  if (capacity() > 0) wanted = std::min(wanted, std::max(capacity(), total()));
+  const int64_t owed = std::max<int64_t>((absentees_ > 0 ? in_force_ : granted()) - wanted, 0);
   pb::MemoryBudgetStatus status;
   status.set_entitled_bytes(entitled * kPageSize);
   status.set_cap_bytes(cap_ * kPageSize);
   status.set_capacity_bytes(capacity() * kPageSize);
   status.set_promised_bytes(promised() * kPageSize);
   status.set_stall_target(stall_target);
-  status.set_budget_bytes(in_force_ * kPageSize);
+  status.set_budget_bytes(published_bytes());
   status.set_owed_bytes(owed * kPageSize);
   status.set_held_bytes(held * kPageSize);
   status.set_spare_bytes(std::max<int64_t>(estimate_spare(guests, stall_target) - owed, 0) *
@@ -176,6 +194,13 @@ std::optional<int64_t> MemoryBudget::held_by_stopped_guests() const {
   return pages;
 }
 
+bool MemoryBudget::lacks_what_absentees_hold() const {
+  const std::optional<int64_t> held = held_by_stopped_guests();
+  if (absentees_ == 0 || !held) return false;
+  return total() < sum_of(&MemoryShare::entitlement) ||
+         (capacity() > 0 && total() + *held > capacity());
+}
+
 int64_t MemoryBudget::total() const {
   const int64_t entitlements = sum_of(&MemoryShare::entitlement);
   const int64_t minimums = sum_of(&MemoryShare::minimum);
@@ -183,8 +208,10 @@ int64_t MemoryBudget::total() const {
   if (absentees_ > 0) {
     // A borrower that returns before its lenders keeps its loans while they may be about to.
     total = is_early() ? allowance_ : std::min(entitlements, allowance_);
-    if (const std::optional<int64_t> held = held_by_stopped_guests())
-      total = capacity() > 0 ? std::clamp(capacity() - *held, total, entitlements) : entitlements;
+    if (const std::optional<int64_t> held = held_by_stopped_guests()) {
+      const int64_t room = capacity() > 0 ? capacity() - *held : entitlements;
+      total = std::min(std::max({room, total, minimums}), entitlements);
+    }
   }
   return capacity() > 0 ? std::min(total, std::max(capacity(), minimums)) : total;
 }
@@ -195,18 +222,25 @@ int64_t MemoryBudget::granted() const {
   return granted;
 }
 
+uint64_t MemoryBudget::published_bytes() const {
+  int64_t pages = in_force_;
+  for (const Membership* member : members_) pages += member->overdraft_;
+  return pages * kPageSize;
+}
+
 void MemoryBudget::put_in_force(int64_t pages) {
-  if (std::exchange(in_force_, pages) != pages && save_) save_(pages * kPageSize);
+  if (std::exchange(in_force_, pages) != pages && save_) save_(published_bytes());
 }
 
 void MemoryBudget::update_in_force() {
   const int64_t of_members = total();
   const std::optional<int64_t> held = held_by_stopped_guests();
   int64_t wanted = of_members + held.value_or(0);
-  // If that does not fit, the members have got nothing beyond their allowance, so the budget
-  // stands.
+  // If that does not fit, the members have got only their minimums beyond their allowance, so the
+  // budget rises by that much at most.
   if (absentees_ > 0 && capacity() > 0 && wanted > capacity())
-    wanted = std::max(in_force_, of_members);
+    wanted =
+        std::max({in_force_, of_members, std::min(wanted, in_force_ + of_members - allowance_)});
   if (wanted > in_force_ || (held && granted() <= of_members)) put_in_force(wanted);
   if (held && absentees_ > 0) allowance_ = of_members;
 }

@@ -54,6 +54,8 @@ class MemoryBudget {
 
     // Call it after a change to what describe() says.
     void update();
+    // The user is about to hold up to this much beyond its limit. The published budget covers it.
+    void set_overdraft(int64_t pages);
 
    private:
     friend class MemoryBudget;
@@ -61,6 +63,7 @@ class MemoryBudget {
     User& user_;
     MemoryShare share_;
     int64_t entitlement_ = 0;  // At the last update. The share's may have been scaled.
+    int64_t overdraft_ = 0;
   };
 
   class Reservation;
@@ -68,7 +71,7 @@ class MemoryBudget {
   // Stands for a guest that may be alive but is no member, such as one that outlived the last
   // daemon. It may hold frames that it borrowed, so while any is absent, the members get no more
   // than they had between them. If it stays away, and the limit of each such guest is known, they
-  // get as much of their entitlements as the host has room for.
+  // get as much of their entitlements as the host has room for, and in any case their minimums.
   class Absentee {
    public:
     explicit Absentee(MemoryBudget& budget) : budget_(budget) { ++budget_.absentees_; }
@@ -97,6 +100,9 @@ class MemoryBudget {
     void set(int64_t pages);
     bool is_set() const { return pages_ > 0; }
     void note_guest_left();  // It may have exited, and a namesake may soon take its place.
+    // For a guest whose start began then, and may since have waited. It may have what it has just
+    // had, what those others have just had, and so many pages more.
+    void inherit(Time began, std::vector<std::string> others, int64_t more);
 
    private:
     friend class Absentee;
@@ -117,6 +123,8 @@ class MemoryBudget {
   void set_cap(uint64_t pages);
   void set_dram(uint64_t pages);  // What the machine has for them. Call it before any guest joins.
   pb::MemoryBudgetStatus status(double stall_target);
+  // Whether the members cannot have their entitlements beside guests that have stayed away.
+  bool lacks_what_absentees_hold() const;
 
  private:
   static MemoryShare described(const Membership& member);
@@ -128,6 +136,7 @@ class MemoryBudget {
   std::optional<int64_t> held_by_stopped_guests() const;
   int64_t total() const;  // What the members are to hold between them.
   int64_t granted() const;
+  uint64_t published_bytes() const;
   void put_in_force(int64_t pages);
   void update_in_force();
   std::vector<MemoryShare*> describe_all();

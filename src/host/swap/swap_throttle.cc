@@ -54,6 +54,13 @@ void SwapThrottle::Account::on_written(size_t pages) {
   share_bytes_ -= bytes - from_reserve;
 }
 
+// The reserve pays for them. So all together get one VM's part of it, and what no VM uses.
+bool SwapThrottle::Account::allows_optional_writes() const {
+  const double full = throttle_.budget_for(tuning::kWriteReserveTime);
+  const auto parts = static_cast<double>(std::max<size_t>(throttle_.accounts_.size(), 2));
+  return !throttle_.has_budget() || throttle_.reserve_bytes_ > full - full / parts;
+}
+
 pb::Throttle SwapThrottle::Account::held_by() const {
   const bool is_recent = throttle_.loop_.now() < held_at_ + tuning::kThrottleShowsFor;
   return is_recent ? held_by_ : pb::NOT_THROTTLED;

@@ -36,6 +36,8 @@ class SwapThrottle {
     void set_frames_owed(uint32_t frames) { frames_owed_ = frames; }
 
     void on_written(size_t pages);
+    // Whether the host may write what no guest waits for, such as a promotion.
+    bool allows_optional_writes() const;
     // The limit that has delayed the VM in the last few seconds.
     pb::Throttle held_by() const;
 

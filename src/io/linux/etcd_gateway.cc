@@ -20,6 +20,7 @@ Result<std::unique_ptr<EtcdGateway>> EtcdGateway::make(LinuxLoop& loop,
   auto gateway = std::make_unique<EtcdGateway>();
   gateway->root_ = etcd_root(options.cluster);
   gateway->veto_key_ = options.veto_key;
+  gateway->extra_patience_ = options.extra_patience;
   gateway->preferred_member_ = loop.random() % options.members.size();
   for (const std::string& address : options.members) {
     auto client = HttpsClient::make(loop, address, options.tls);
@@ -39,8 +40,8 @@ Task<Result<json>> EtcdGateway::call(std::string method, json request, Kind kind
   const size_t first = preferred_member_;
   for (size_t tried = 0; tried < members_.size(); ++tried) {
     const size_t index = (first + tried) % members_.size();
-    const HttpAnswer answer =
-        co_await members_[index].client->post("/v3/" + method, request.dump(), timeout);
+    const HttpAnswer answer = co_await members_[index].client->post("/v3/" + method, request.dump(),
+                                                                    timeout + extra_patience_);
     json reply = json::parse(answer.body, nullptr, /*allow_exceptions=*/false);
     if (answer.status == kHttpOk && reply.is_object()) {
       preferred_member_ = index;

@@ -16,6 +16,7 @@ struct EtcdOptions {
   std::filesystem::path authority;  // The cluster's own ca.crt, also with an external etcd.
   // If set, every swap also fails with `conflict` while this key exists.
   std::string veto_key{};
+  Duration extra_patience{};  // With each member, for a caller on which nobody waits.
 };
 
 class EtcdGateway final : public KeyValue {
@@ -48,6 +49,7 @@ class EtcdGateway final : public KeyValue {
 
   std::string root_;
   std::string veto_key_;
+  Duration extra_patience_{};
   std::unique_ptr<OperatorKey> operator_key_;
   std::vector<Member> members_;
   size_t preferred_member_ = 0;

@@ -9,6 +9,7 @@
 #include "base/address.h"
 #include "io/linux/blocking_tls_connection.h"
 #include "io/linux/io_threads.h"
+#include "io/linux/listen_address.h"
 #include "io/linux/listening_socket.h"
 #include "io/linux/tls_connection.h"
 #include "io/linux/tls_context.h"
@@ -26,6 +27,9 @@ Result<Fd> listen_on(const Tcp::endpoint& endpoint, const std::string& address) 
   Fd socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (socket) avoid_bbr(socket.get());
   const int on = 1;
+  const int off = 0;
+  if (socket && endpoint.address().is_v6())
+    ::setsockopt(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, &off, sizeof off);
   if (!socket || ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
       ::bind(socket.get(), endpoint.data(), endpoint.size()) != 0 ||
       ::listen(socket.get(), SOMAXCONN) != 0) {
@@ -156,7 +160,7 @@ class TlsNetwork final : public Network {
         Tcp::resolver(loop_.context())
             .resolve(parts->host, std::to_string(parts->port), Tcp::resolver::passive, error);
     if (error) return fail(Code::invalid, "cannot listen on " + address + ": " + error.message());
-    const Tcp::endpoint endpoint = *found.begin();
+    const Tcp::endpoint endpoint = listen_endpoint(address, *found.begin());
     Result<Fd> socket = listen_on(endpoint, address);
     if (!socket) return fail(socket);
     return std::make_unique<TlsListener>(loop_, keys_, threads_, std::move(*socket),

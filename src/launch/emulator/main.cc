@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/utsname.h>
 
+#include <csignal>
 #include <thread>
 
 #include "attach/swap_disk.h"
@@ -75,21 +76,24 @@ Result<> provide(SwapDisk& disk, const QemuCommand& command, const pb::VmLimits&
   return held && !is_incoming ? check_admitted(disk, folder) : held;
 }
 
-// Returns the memory socket.
-Result<std::string> page_ram(QemuCommand& command, const pb::VmLimits& limits,
-                             const fs::path& folder) {
+// Returns the memory sockets.
+Result<std::vector<std::string>> page_ram(QemuCommand& command, const pb::VmLimits& limits,
+                                          const fs::path& folder) {
   const std::optional<std::string> guest = command.guest_name();
   if (!guest) return fail(Code::invalid, "the guest needs a -name, after which its VM is named");
   if (const Result<> safe = command.check_pageable(); !safe) return fail(safe);
   pb::GuestStart start = command.start();
   *start.mutable_limits() = limits;
+  start.set_dimm_bytes(command.dimm_bytes());
   Result<Vm> vm = ask_host({folder}, {vm_name_for(*guest), command.ram_bytes(),
                                       command.is_incoming() ? Use::incoming_ram : Use::ram, start});
   if (!vm) return fail(vm);
-  const std::string socket = vm->socket;
+  std::vector sockets{vm->socket};
+  if (vm->dimms.size_bytes > 0) sockets.push_back(vm->dimms.socket);
   const Result<> prepared = prepare_environment(command, vm_name_for(*guest), std::move(*vm));
   introduce_to_library(command, kFileOfLibrary);
-  return prepared ? Result<std::string>(socket) : fail(prepared);
+  if (!prepared) return fail(prepared);
+  return sockets;
 }
 
 // Returns only on failure.
@@ -111,9 +115,9 @@ Result<> become_qemu(QemuCommand& command) {
   std::vector<std::string> sockets;
   for (const SwapDisk& disk : *disks) sockets.push_back(disk.socket);
   if (is_paged) {
-    const Result<std::string> socket = page_ram(command, *limits, folder);
-    if (!socket) return fail(socket);
-    sockets.push_back(*socket);
+    const Result<std::vector<std::string>> of_ram = page_ram(command, *limits, folder);
+    if (!of_ram) return fail(of_ram);
+    std::ranges::copy(*of_ram, std::back_inserter(sockets));
   }
   std::vector<std::string> words = command.words();
   if (command.is_incoming() && !sockets.empty()) {
@@ -151,5 +155,6 @@ int run(std::vector<std::string> words) {
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   tierswap::reserve_standard_streams();
+  std::signal(SIGCHLD, SIG_DFL);  // If it stayed ignored, no child could be waited for.
   return tierswap::launch::run({argv, argv + argc});
 }

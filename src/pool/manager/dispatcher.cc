@@ -49,7 +49,9 @@ std::optional<pb::Reply> check_fence(Fences& fences, const pb::Request& request)
 
 // A daemon that is cut off from etcd may not know of its successor, and no put may rest on it. One
 // that has only just restarted looks the same until its member's address has been asked again.
-Task<bool> is_replaced(Peers& peers, InventoryVersion caller) {
+Task<bool> is_replaced(Peers& peers, PoolNodeId node, pb::InventoryVersion version) {
+  if (peers.is_replaced(node, version)) co_return true;
+  const InventoryVersion caller = decode(node, version);
   const std::optional<InventoryVersion> known = peers.version_of(caller.node);
   if (!known || known->run == caller.run) co_return false;
   pb::Request heartbeat;
@@ -201,8 +203,7 @@ Task<pb::Reply> PeerDispatcher::answer(PoolNodeId caller, pb::Request request, P
   // host's put may rest on it.
   if (membership_.has_left(caller) && (!membership_.drains_again(caller) || is_relayed(request)))
     co_return retired(state_, node_name(caller));
-  if (is_relayed(request) &&
-      co_await is_replaced(peers_, decode(caller, request.inventory_version())))
+  if (is_relayed(request) && co_await is_replaced(peers_, caller, request.inventory_version()))
     co_return error_reply({Code::conflict, "another process serves as " + node_name(caller)});
   Bytes receipt = std::move(checked.receipt);
   pb::Reply reply = co_await dispatch(caller, std::move(request), std::move(checked));

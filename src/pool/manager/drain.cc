@@ -16,9 +16,18 @@ Task<> Drain::drain_loop() {
     } else if (const uint64_t damaged = scrub_.damaged_segments()) {
       obstacle_ = fmt::format(
           "{} segments to become readable or be freed, since no other node has their bad blocks; "
-          "bring back any node that is down or whose disk has failed, or stop this node, and then "
+          "start {} if it is down, since only it can tell whether those hold a page, and "
+          "bring back any node that is down or whose disk has failed. Only if that does not help, "
+          "stop this node, and then "
           "`tierswap pool rm {} --force` gives them up",
-          damaged, std::to_underlying(membership_.self()));
+          damaged, host_name(scrub_.damaged().begin()->first.owner),
+          std::to_underlying(membership_.self()));
+    } else if (const auto node = repair_.node_of_protocol_6();
+               node && !state_.packed_segments().empty()) {
+      obstacle_ = fmt::format(
+          "its segments to be handed over, which needs room on two other nodes that it reaches; if "
+          "that stalls, upgrade {}, which cannot take over packed copies, or start {}",
+          node_name(*node), host_name(state_.packed_segments().begin()->owner));
     } else if (const auto owner = repair_.owner_of_disputed_segment()) {
       obstacle_ = fmt::format(
           "a node that can take a segment of {}, whose copies differ; that host's key or a pool "
@@ -26,7 +35,8 @@ Task<> Drain::drain_loop() {
           host_name(*owner));
     } else if (!was_empty || store_.used() > 0) {
       // The extra check gives the former partners time to find the new copies.
-      obstacle_ = "its segments to be handed over, which needs room on two other nodes";
+      obstacle_ =
+          "its segments to be handed over, which needs room on two other nodes that it reaches";
     } else if (const auto left = co_await try_to_leave(); !left) {
       obstacle_ = left.error().message;
     }

@@ -14,10 +14,11 @@ namespace tierswap {
 
 class Drain {
  public:
-  Drain(Machine machine, const SegmentStore& store, Membership& membership,
+  Drain(Machine machine, const PoolState& state, const SegmentStore& store, Membership& membership,
         LedgerRepair& ledger_repair, const Scrub& scrub, const Repair& repair)
       : loop_(machine.loop),
         registry_(machine.etcd),
+        state_(state),
         store_(store),
         membership_(membership),
         ledger_repair_(ledger_repair),
@@ -35,6 +36,7 @@ class Drain {
 
   Loop& loop_;
   Registry registry_;
+  const PoolState& state_;
   const SegmentStore& store_;
   Membership& membership_;
   LedgerRepair& ledger_repair_;

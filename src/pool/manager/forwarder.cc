@@ -68,7 +68,8 @@ Task<pb::Reply> SegmentForwarder::accept(PoolNodeId sender, pb::Request request,
   if (is_repair && put.last_resort() && !put.holes().empty() && has_possible_holes(put) &&
       checked.contents)
     completion = co_await scrub_.complete_later_copy(key, *request.mutable_copy_segment());
-  if (completion) checked.blocks = cut_into_blocks(put.data(), journal_.extent_bytes());
+  if (completion)
+    checked.blocks = cut_into_blocks(put.data(), journal_.extent_bytes(), Omissions::of(put));
   if (is_repair && put.holes().empty() && co_await scrub_.gives_way_to(key, put)) {
     rare_path<"scrub: a whole copy replaces one whose holes cannot be mended">();
     completion.emplace();

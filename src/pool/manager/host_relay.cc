@@ -26,6 +26,8 @@ Task<pb::Reply> HostRelay::put(PoolNodeId other, pb::Request request, Precheck c
     co_return error_reply(
         {Code::unreachable, node_name(membership_.self()) + " has no peer " + node_name(other)});
   }
+  if (peers_.is_replaced(other, request.relay().others_version()))
+    co_return error_reply({Code::conflict, "another process serves as " + node_name(other)});
   rare_path<"forwarder: a host carries a put to both nodes">();
   *request.mutable_inventory_version() = request.relay().others_version();
   switch (request.body_case()) {

@@ -38,7 +38,7 @@ struct Manager {
         grants(journal, state, store),
         catalogs(loop, machine.signer, journal, state, fences, grants),
         ledgers(machine, journal, state, store, fences, catalogs, record_log),
-        retired_hosts(journal, state, store, fences, grants, catalogs),
+        retired_hosts(loop, journal, state, store, fences, grants, catalogs),
         peers(machine, options.id, options.repair_after, [this] { return grants.room(); }),
         membership(machine, journal, state, options.id, options.advertise),
         silence_log(journal, state, peers),
@@ -51,10 +51,10 @@ struct Manager {
         reporter(journal, state, store, grants, membership, peers, replicas, rebalancer, scrub),
         copier(loop, store, peers, scrub,
                copy_bytes_per_second(grants.capacity(), options.min_copy_bytes_per_second)),
-        packer(loop, state, store, grants, peers, replicas, scrub,
+        packer(loop, journal, state, store, grants, peers, replicas, scrub,
                copy_bytes_per_second(grants.capacity(), options.min_copy_bytes_per_second)),
         repair(loop, store, disk_watch, membership, peers, replicas, rebalancer, query, copier),
-        drain(machine, store, membership, ledger_repair, scrub, repair),
+        drain(machine, state, store, membership, ledger_repair, scrub, repair),
         segment_forwarder(loop, journal, state, store, fences, grants, membership, peers, replicas,
                           rebalancer, scrub, packer),
         borrowing(state, store, grants, peers),
@@ -72,6 +72,8 @@ struct Manager {
       for (const uint32_t host : state.retired_hosts()) ledgers.bypass_log(OwnerId{host});
       retired_hosts.reclaim();
     };
+    peers.set_own_boot(journal.counter().incarnation, state.witness().boot());
+    ledgers.roots().on_read = std::bind_front(&Peers::note_disk_records, &peers);
     adopt_membership();
     silence_log.start();
     membership.follow(adopt_membership);
@@ -339,10 +341,15 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request, Preche
     *reply.mutable_pool_node_status() = status();
   } else if (caller == "admin" && request.has_usage_of_host()) {
     *reply.mutable_host_usage() = usage_of(request.usage_of_host());
+  } else if (caller == "admin" && !request.read_ledger().vm_name().empty()) {
+    reply = co_await parts_->manager->ledgers.read(OwnerId{}, request.read_ledger());
   } else if (caller == "admin" && request.has_verify_copies()) {
     reply = co_await verify_other_copies(parts_->machine.loop, parts_->store,
                                          parts_->manager->disk_watch, parts_->manager->query,
                                          request.verify_copies());
+  } else if (caller == "admin" && request.has_read_single_copies()) {
+    reply = co_await read_single_copies(parts_->store, parts_->manager->replicas,
+                                        parts_->manager->scrub, request.read_single_copies());
   } else if (const auto peer = node_named(caller)) {
     if (request.has_usage_of_host())
       parts_->manager->repair.note_borrower(OwnerId{request.usage_of_host()});
@@ -372,6 +379,7 @@ pb::PoolNodeStatus PoolNode::status() const {
   }
   const Manager& manager = *parts_->manager;
   status.set_disk_has_failed(!manager.disk_watch.fault().empty());
+  status.set_disk_is_slow(manager.disk_watch.has_long_been_slow());
   status.set_caught_up(parts_->has_started && !status.disk_has_failed() &&
                        !manager.state.catching_up());
   status.set_waiting_for(parts_->has_started ? manager.waiting_for() : "etcd, to check its disk");
@@ -389,7 +397,11 @@ pb::PoolNodeStatus PoolNode::status() const {
   for (const auto& [id, address] : manager.membership.others())
     status.add_peers(std::to_underlying(id));
   for (const PoolNodeId id : manager.peers.all()) {
-    if (!manager.peers.has_ever_answered(id)) status.add_awaited(std::to_underlying(id));
+    if (!manager.peers.has_ever_answered(id)) {
+      status.add_awaited(std::to_underlying(id));
+    } else if (!manager.peers.present().contains(id)) {
+      status.add_absent(std::to_underlying(id));
+    }
   }
   status.set_has_just_started(parts_->started_at > manager.loop.now() - tuning::kPeerLinkGrace);
   status.set_run(manager.peers.own_version().run());

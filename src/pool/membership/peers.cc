@@ -88,6 +88,10 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
     co_return error_reply({Code::unreachable, reply.error_message()});
   }
   found = links_.find(node);
+  if (is_replaced(node, reply.inventory_version())) {
+    found->second.version_connection = 0;
+    co_return error_reply({Code::unreachable, "another process serves as " + node_name(node)});
+  }
   // If its disk has failed, it says so on the connection on which it last gave its version.
   if (found != links_.end() && reply.is_starting()) found->second.version_connection = 0;
   if (found == links_.end() || !reply.has_inventory_version()) co_return reply;
@@ -104,12 +108,34 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
   link.heard_at = machine_.loop.now();
   if (reply.has_replica_query()) {
     const pb::ReplicaQueryReply& said = reply.replica_query();
-    link.load = {said.used_bytes(), said.room_bytes(), said.single_copy_bytes(),
-                 said.overdue_bytes(), said.refilling()};
+    link.load = {said.used_bytes(),    said.room_bytes(), said.single_copy_bytes(),
+                 said.overdue_bytes(), said.refilling(),  said.takes_packed_copies()};
     link.room_ratio = static_cast<double>(said.room_bytes()) / static_cast<double>(own_room_() + 1);
     if (wants_reached) note_hearsay(node, said);
   }
   co_return reply;
+}
+
+void Peers::set_own_boot(uint64_t incarnation, uint64_t boot) {
+  own_version_.set_incarnation(incarnation);
+  own_version_.set_boot(boot);
+}
+
+// The last record counts, and not the highest, since a restored etcd issues lower incarnations.
+void Peers::note_disk_records(const std::map<std::string, pb::DiskRecord>& records) {
+  for (auto& [node, link] : links_) {
+    const auto found = records.find(node_name(node));
+    link.issued = found == records.end() ? 0 : found->second.issued();
+    link.boot = found == records.end() ? 0 : found->second.boot();
+  }
+}
+
+bool Peers::is_replaced(PoolNodeId node, const pb::InventoryVersion& version) const {
+  const auto found = links_.find(node);
+  if (found == links_.end() || version.boot() == 0) return false;
+  const Link& link = found->second;
+  return link.issued > version.incarnation() ||
+         (link.issued == version.incarnation() && link.boot != 0 && link.boot != version.boot());
 }
 
 void Peers::note_hearsay(PoolNodeId from, const pb::ReplicaQueryReply& said) {
@@ -195,6 +221,10 @@ std::set<PoolNodeId> Peers::present() const {
     if (!is_absent(link)) nodes.insert(node);
   }
   return nodes;
+}
+
+bool Peers::takes_packed_copies(PoolNodeId node) const {
+  return !version_of(node) || links_.at(node).load.takes_packed_copies;
 }
 
 bool Peers::has_slow_call() const {

@@ -12,6 +12,7 @@
 #include <set>
 
 #include "base/ids.h"
+#include "format/registry.pb.h"
 #include "io/machine.h"
 #include "rpc/peer.h"
 
@@ -39,6 +40,7 @@ struct Load {
   uint64_t single_copy_bytes = 0;
   uint64_t overdue_bytes = 0;
   bool refilling = false;
+  bool takes_packed_copies = true;
 };
 
 class Peers {
@@ -64,6 +66,8 @@ class Peers {
   uint64_t single_copy_bytes() const;                  // Summed over all peers.
   std::map<PoolNodeId, Load> loads() const;            // Of those reachable, as each last said.
   uint64_t share_of_repairs(bool is_refilling) const;  // In bytes, to be kept free here.
+  // False for one that is reachable, and speaks only protocol 6.
+  bool takes_packed_copies(PoolNodeId node) const;
   bool has_slow_call() const;
   // Whether a call that is answered after a commit has long been open. Unless the peer says that it
   // is slow, that call times out.
@@ -81,6 +85,10 @@ class Peers {
   bool is_vouched_for(PoolNodeId node) const;  // By a peer that still reaches it.
   std::map<PoolNodeId, Hearsay> distant() const;
 
+  // A daemon that is cut off from etcd may not know that it has a successor. It counts as down.
+  void note_disk_records(const std::map<std::string, pb::DiskRecord>& records);
+  bool is_replaced(PoolNodeId node, const pb::InventoryVersion& version) const;
+
   // For SilenceLog. A silence grows only until the peer is absent.
   Duration silence_of(PoolNodeId node) const;
   void resume_silence(PoolNodeId node, Duration silence);
@@ -89,6 +97,7 @@ class Peers {
   bool has_waited_in_earlier_runs() const { return has_waited_in_earlier_runs_; }
 
   const pb::InventoryVersion& own_version() const { return own_version_; }
+  void set_own_boot(uint64_t incarnation, uint64_t boot);
   void raise_own_version() { own_version_.set_revision(own_version_.revision() + 1); }
 
   Signer& signer() const { return machine_.signer; }  // For checking what the peers pass on.
@@ -103,6 +112,8 @@ class Peers {
     uint64_t version_connection = 0;  // On a later connection, the node may have restarted.
     Time heard_at;
     Duration forgiven{};  // Its silence in earlier runs, beyond what `heard_at` counts.
+    uint64_t issued = 0;  // These two are as etcd last had them.
+    uint64_t boot = 0;
     Hearsay hearsay;
     Load load;
     double room_ratio = 0;  // Its free space over this node's, at its last heartbeat.

@@ -224,6 +224,10 @@ uint64_t Grants::room_for_catalog(OwnerId owner) const {
   return excess(space(), store_.used() + for_others + index_room(for_others));
 }
 
+uint64_t Grants::room_for_releases(OwnerId owner) const {
+  return not_held_back(grantable() + (space() - grantable()) / 8) + held_for(owner);
+}
+
 uint64_t Grants::space() const { return journal_.data_extents() * journal_.extent_bytes(); }
 
 uint64_t Grants::capacity() const { return journal_.extent_count() * journal_.extent_bytes(); }

@@ -77,6 +77,8 @@ class Grants {
   // How many members have left since the owner last had its whole reservation.
   uint32_t uncovered_leavers(OwnerId owner) const;
   uint64_t room_for_catalog(OwnerId owner) const;
+  // A full node needs releases most, so they may use an eighth of the reserve.
+  uint64_t room_for_releases(OwnerId owner) const;
   uint64_t capacity() const;
 
  private:

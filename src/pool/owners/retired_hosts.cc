@@ -23,6 +23,8 @@ Task<> RetiredHosts::reclaim(uint32_t host) {
     rare_path<"manager: a retired host's segments are dropped">();
     co_await journal_.durable();
   }
+  // A copy that is being packed keeps its new extents until it has been read back.
+  while (store_.used_by(owner) > 0) co_await loop_.sleep(tuning::kRetiredHostCheckInterval);
   grants_.forget(owner);
   catalogs_.forget(owner);
   fences_.forget(owner);

@@ -16,9 +16,10 @@ namespace tierswap {
 
 class RetiredHosts {
  public:
-  RetiredHosts(Journal& journal, const PoolState& state, SegmentStore& store, Fences& fences,
-               Grants& grants, Catalogs& catalogs)
-      : journal_(journal),
+  RetiredHosts(Loop& loop, Journal& journal, const PoolState& state, SegmentStore& store,
+               Fences& fences, Grants& grants, Catalogs& catalogs)
+      : loop_(loop),
+        journal_(journal),
         state_(state),
         store_(store),
         fences_(fences),
@@ -33,6 +34,7 @@ class RetiredHosts {
  private:
   Task<> reclaim(uint32_t host);
 
+  Loop& loop_;
   Journal& journal_;
   const PoolState& state_;
   SegmentStore& store_;

@@ -27,6 +27,8 @@ constexpr Duration kAbandonedDraftTime = 20s;
 // A retired host's segments are dropped in commits of this many. More would delay other owners'
 // puts.
 constexpr size_t kRetiredSegmentsPerCommit = 1024;
+// How often the node then looks whether that host's last space has come back.
+constexpr Duration kRetiredHostCheckInterval = 100ms;
 
 // ---- Upload permits ----
 

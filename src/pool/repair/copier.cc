@@ -18,6 +18,21 @@ uint64_t affinity(SegmentKey key, PoolNodeId node) {
                                                   key.name.count, std::to_underlying(node)}));
 }
 
+// A node of protocol 6 refuses a refilled copy that lacks a record outside its holes. So each block
+// with an omission becomes a hole. Once that node is upgraded, it learns the release, and packs.
+pb::Request with_omissions_as_holes(pb::Request request, uint64_t block_bytes) {
+  pb::PutSegment& copy = *request.mutable_copy_segment();
+  const Omissions omitted = Omissions::of(copy);
+  for (uint64_t offset = 0; offset < copy.data().size(); offset += block_bytes) {
+    const ByteView block = ByteView(copy.data()).substr(offset, block_bytes);
+    const ByteRange range{offset, block.size()};
+    if (touches_a_hole(copy, range) || !omitted.touch(range)) continue;
+    *copy.add_holes() = hole_at(range, ~block_checksum(block));
+  }
+  std::ranges::sort(*copy.mutable_holes(), {}, &pb::Hole::offset);
+  return request;
+}
+
 }  // namespace
 
 uint64_t copy_bytes_per_second(uint64_t disk_bytes, uint64_t min_rate) {
@@ -79,7 +94,16 @@ Task<std::vector<InventoryVersion>> Copier::copy(CopyOrder order) {
     for (const PoolNodeId target : std::exchange(order.candidates, {})) {
       if (targets.size() == order.copies || !store_.find(order.key)) break;
       if (!peers_.version_of(target)) continue;
-      const pb::Reply reply = co_await peers_.call(target, request);
+      pb::Reply reply;
+      if (peers_.takes_packed_copies(target) || put.omitted_offsets().empty() ||
+          decode(put.generation()) == Serial{}) {
+        reply = co_await peers_.call(target, request);
+      } else if (last_resort) {
+        reply = co_await peers_.call(target, with_omissions_as_holes(request, store_.space_for(1)));
+      } else {
+        order.candidates.push_back(target);
+        continue;
+      }
       // A copy with holes replaces one that has missed a refill only if no other node takes it.
       const bool is_behind = target == order.preferred && !put.holes().empty() &&
                              failed_with(outcome(reply), Code::conflict);

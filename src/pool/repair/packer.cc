@@ -3,10 +3,16 @@
 #include "base/rare_path.h"
 #include "io/gather.h"
 #include "pool/repair/tuning.h"
+#include "registry/signatures.h"
 
 namespace tierswap {
+namespace {
 
-// A release lies in the journal, so it needs room as new data does.
+constexpr Serial kLastName{Epoch{UINT64_MAX}, UINT64_MAX};
+
+}  // namespace
+
+// A release lies in the journal, so it needs room.
 Result<> Packer::add_releases(OwnerId owner, const pb::ReleaseSlots& request) {
   Result<> kept;
   uint64_t growth = 0;
@@ -17,7 +23,7 @@ Result<> Packer::add_releases(OwnerId owner, const pb::ReleaseSlots& request) {
       kept = fail(Code::conflict, "the copy is changing; send its release again");
     } else if (segment && segment->gains_by(release)) {
       if (segment->release.empty()) growth += release.ByteSizeLong();
-      if (Journal::room_for_state(growth) > grants_.room_for(owner, Purpose::new_data))
+      if (Journal::room_for_state(growth) > grants_.room_for_releases(owner))
         return fail(Code::no_space, "the pool node has no room for a release");
       store_.add_release(owner, release);
       tried_at_.erase(key);
@@ -50,9 +56,71 @@ Task<> Packer::packing_loop() {
                           /*of_running_owners=*/true);
     }
     for (const auto& [key, damage] : std::map(scrub_.damaged())) {
-      if (!tried_at_.contains(key)) co_await pack(key);
+      if (tried_at_.contains(key)) continue;
+      co_await learn_releases(std::vector{key});
+      tried_at_[key] = loop_.now();
+      co_await pack(key);
     }
   }
+}
+
+// The other holder may be the next to fail, so this does not wait until room is short.
+Task<> Packer::learning_loop() {
+  for (std::optional<SegmentKey> key;;) {
+    co_await loop_.sleep(key ? tuning::kRepairCheckInterval : tuning::kReleaseSearchDelay);
+    std::vector<SegmentKey> keys;
+    while (keys.size() < tuning::kSegmentsPerReplicaQuery && (key = store_.first_after(key))) {
+      if (owners_.contains(key->owner) && is_running(key->owner)) {
+        key->name = kLastName;
+      } else {
+        keys.push_back(*key);
+      }
+    }
+    if (!keys.empty()) co_await learn_releases(std::move(keys));
+  }
+}
+
+Task<> Packer::learn_releases(std::vector<SegmentKey> keys) {
+  pb::Request request;
+  for (const SegmentKey key : keys) {
+    const StoredSegment* segment = store_.find(key);
+    *request.mutable_replica_query()->add_keys() = encode(key);
+    request.mutable_replica_query()->add_needed_slots(segment ? segment->needed_slots() : 0);
+  }
+  uint64_t growth = 0;
+  for (const pb::Reply& reply : co_await peers_.call_all(peers_.reachable(), request)) {
+    const auto& answers = reply.replica_query().answers();
+    for (int i = 0; i < answers.size() && i < std::ssize(keys); ++i) {
+      if (!answers[i].has_release()) continue;
+      growth += learn_release(keys[i], answers[i].release(), growth);
+      co_await loop_.yield();
+    }
+  }
+  if (growth > 0) co_await journal_.durable();
+}
+
+// Returns how much it adds to the journal. A release that will be used at once may have the room
+// that packing has.
+uint64_t Packer::learn_release(SegmentKey key, const pb::Release& release, uint64_t pending_bytes) {
+  const StoredSegment* segment = store_.find(key);
+  if (!segment || decode(release.name()) != key.name || !segment->gains_by(release) ||
+      !store_.is_at_rest(key, segment->generation) || journal_.next_commit_is_full())
+    return 0;
+  const uint64_t room = Journal::room_for_state(pending_bytes + release.ByteSizeLong());
+  const bool has_room =
+      room <= grants_.room_for_releases(key.owner) ||
+      ((scrub_.damage(key) != 0 || (is_short_of_room() && may_pack_for_room())) &&
+       grants_.has_room_to_pack(room + store_.space_for(segment->stored_bytes())));
+  if (!has_room || !is_signed(peers_.signer(), key.owner, release)) return 0;
+  rare_path<"repair: a release comes from another holder">();
+  store_.add_release(key.owner, release);
+  tried_at_.erase(key);
+  return release.ByteSizeLong();
+}
+
+// A node of protocol 6 can hold a packed copy only as a damaged one, at its whole size.
+bool Packer::may_pack_for_room() const {
+  return std::ranges::all_of(peers_.all(), std::bind_front(&Peers::takes_packed_copies, &peers_));
 }
 
 bool Packer::is_short_of_room() const {
@@ -70,7 +138,7 @@ bool Packer::is_running(OwnerId owner) const {
 // Each copy needs room until its original has gone, so fewer are packed at once on a full node.
 Task<> Packer::pack_while(std::function<bool()> is_short, bool of_running_owners) {
   const std::set<SegmentKey>& released = state_.segments_with_unused_releases();
-  for (auto next = released.begin(); next != released.end() && is_short();) {
+  for (auto next = released.begin(); next != released.end() && is_short() && may_pack_for_room();) {
     std::vector<Task<Done>> window;
     uint64_t bytes = 0;
     SegmentKey last;
@@ -82,7 +150,7 @@ Task<> Packer::pack_while(std::function<bool()> is_short, bool of_running_owners
         break;
       last = *next;
       if (!of_running_owners && is_running(last.owner)) {
-        last.name = {Epoch{UINT64_MAX}, UINT64_MAX};
+        last.name = kLastName;
       } else if (!tried_at_.contains(last)) {
         window.push_back(pack(last));
         bytes += space;

@@ -7,7 +7,10 @@
 // are packed only if a repair would otherwise fail, and it later moves their pages to new segments.
 //
 // Copies that are packed differently cannot mend each other block by block. So a damaged copy is
-// also packed once it has every needed record, if only in variants.
+// also packed once it has every needed record, if only in variants or on other nodes.
+//
+// A holder may have missed a release. So it asks its peers for those of each stopped owner's
+// segments, and of each damaged one.
 //
 // Invariant: a record is left out only on its owner's signature, for a generation that this covers.
 #pragma once
@@ -18,9 +21,11 @@ namespace tierswap {
 
 class Packer {
  public:
-  Packer(Loop& loop, const PoolState& state, SegmentStore& store, const Grants& grants,
-         const Peers& peers, ReplicaTracker& replicas, Scrub& scrub, uint64_t bytes_per_second)
+  Packer(Loop& loop, Journal& journal, const PoolState& state, SegmentStore& store,
+         const Grants& grants, Peers& peers, ReplicaTracker& replicas, Scrub& scrub,
+         uint64_t bytes_per_second)
       : loop_(loop),
+        journal_(journal),
         state_(state),
         store_(store),
         grants_(grants),
@@ -28,7 +33,10 @@ class Packer {
         replicas_(replicas),
         scrub_(scrub),
         bytes_per_second_(bytes_per_second) {}
-  void start() { scope_.spawn(packing_loop()); }
+  void start() {
+    scope_.spawn(packing_loop());
+    scope_.spawn(learning_loop());
+  }
 
   // Their signatures have been checked. Those that are kept are durable with the next commit.
   Result<> add_releases(OwnerId owner, const pb::ReleaseSlots& request);
@@ -46,14 +54,19 @@ class Packer {
   Task<> packing_loop();
   Task<> pack_while(std::function<bool()> is_short, bool of_running_owners);
   Task<Done> pack(SegmentKey key);
+  Task<> learning_loop();
+  Task<> learn_releases(std::vector<SegmentKey> keys);  // Returns once they are durable.
+  uint64_t learn_release(SegmentKey key, const pb::Release& release, uint64_t pending_bytes);
+  bool may_pack_for_room() const;
   bool is_short_of_room() const;
   bool is_running(OwnerId owner) const;
 
   Loop& loop_;
+  Journal& journal_;
   const PoolState& state_;
   SegmentStore& store_;
   const Grants& grants_;
-  const Peers& peers_;
+  Peers& peers_;
   ReplicaTracker& replicas_;
   Scrub& scrub_;
   const uint64_t bytes_per_second_;

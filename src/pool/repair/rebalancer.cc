@@ -55,7 +55,7 @@ void Rebalancer::make_room(uint64_t bytes) {
 }
 
 void Rebalancer::even_out(Time now) {
-  const Rooms transfers = bytes_due_to_emptier_nodes();
+  const Rooms transfers = is_repair_under_way(now) ? Rooms() : bytes_due_to_emptier_nodes();
   uneven_since_ = transfers.empty() ? kNever : std::min(uneven_since_, now);
   const bool is_urgent = std::exchange(has_starved_owner_, false);
   if (transfers.empty() || (!is_urgent && now < uneven_since_ + tuning::kRebalanceAfter)) return;
@@ -66,15 +66,23 @@ void Rebalancer::even_out(Time now) {
   if (!chosen_.empty()) rare_path<"repair: a segment is moved to an emptier node">();
 }
 
+// Repairs go first. But one that cannot end must not leave a new node empty for ever.
+bool Rebalancer::is_repair_under_way(Time now) {
+  uint64_t single = replicas_.single_copy_bytes();
+  for (const auto& [node, load] : peers_.loads()) single += load.single_copy_bytes;
+  if (std::exchange(single_copy_bytes_, single) != single) repair_moved_at_ = now;
+  return single > 0 && now < repair_moved_at_ + tuning::kRepairCountsAsStuckAfter;
+}
+
 // The nodes above the mean fill those below it, each in proportion to its surplus, so that together
-// they do not overshoot. Repairs and drains go first.
+// they do not overshoot. Drains go first.
 Rebalancer::Rooms Rebalancer::bytes_due_to_emptier_nodes() const {
-  const Load own{store_.used(), grants_.room(), replicas_.single_copy_bytes()};
+  const Load own{store_.used(), grants_.room()};
   auto loads = peers_.loads();
   loads[membership_.self()] = own;
   Load pool;
   for (const auto& [node, load] : loads) {
-    if (load.single_copy_bytes > 0 || size_of(load) == 0) return {};
+    if (size_of(load) == 0) return {};
     pool.used_bytes += load.used_bytes;
     pool.room_bytes += load.room_bytes;
   }

@@ -47,6 +47,7 @@ class Rebalancer {
 
   void make_room(uint64_t bytes);
   void even_out(Time now);
+  bool is_repair_under_way(Time now);
   Rooms bytes_due_to_emptier_nodes() const;
   void choose(uint64_t bytes, Rooms rooms, uint64_t stride = 1);
   bool is_ours_to_move(SegmentKey key) const;
@@ -63,6 +64,8 @@ class Rebalancer {
   std::map<SegmentKey, PoolNodeId> chosen_;
   uint32_t reviews_ = 0;  // Since they were chosen.
   Time chosen_until_;
+  uint64_t single_copy_bytes_ = 0;  // Of the pool, since `repair_moved_at_`.
+  Time repair_moved_at_;
   Time uneven_since_ = kNever;
   std::optional<SegmentKey> last_considered_;
   uint64_t refused_bytes_ = 0;

@@ -128,6 +128,13 @@ std::optional<OwnerId> Repair::owner_of_disputed_segment() const {
   return disputed_ && store_.find(*disputed_) ? std::optional(disputed_->owner) : std::nullopt;
 }
 
+std::optional<PoolNodeId> Repair::node_of_protocol_6() const {
+  for (const PoolNodeId node : peers_.all()) {
+    if (!peers_.takes_packed_copies(node)) return node;
+  }
+  return {};
+}
+
 Task<> Repair::pass(bool with_repaired_copies, Task<> (Repair::*handle)(std::vector<SegmentKey>)) {
   std::vector<SegmentKey> keys;
   size_t seen = 0;
@@ -203,7 +210,8 @@ Task<Done> Repair::trim(SegmentKey key) {
     std::vector<CopyOrder> orders;
     if (auto order = order_copies(verified, finding, 2 - equal))
       orders.push_back(std::move(*order));
-    if (orders.empty()) disputed_ = key;
+    // A node of protocol 6 cannot show that a copy differs only in how it is packed.
+    if (orders.empty() && !node_of_protocol_6()) disputed_ = key;
     co_await copier_.run(std::move(orders));
   } else if (can_spare(finding)) {
     co_await give_up_once_confirmed(finding);

@@ -46,6 +46,7 @@ class Repair {
   uint64_t repaired_bytes() const { return copier_.copied_bytes(); }
   // Of one that cannot be handed over, since the other nodes have other bytes under its name.
   std::optional<OwnerId> owner_of_disputed_segment() const;
+  std::optional<PoolNodeId> node_of_protocol_6() const;
 
  private:
   Task<> repair_loop();

@@ -6,6 +6,7 @@
 #include "format/digest.h"
 #include "format/plain.h"
 #include "format/segment.h"
+#include "pool/repair/tuning.h"
 #include "registry/signatures.h"
 
 namespace tierswap {
@@ -186,6 +187,7 @@ Task<pb::Reply> ReplicaReporter::answer(InventoryVersion caller, pb::ReplicaQuer
   pb::Reply reply;
   pb::ReplicaQueryReply& said = *reply.mutable_replica_query();
   said.set_leaving(membership_.leaving());
+  said.set_takes_packed_copies(true);
   // A node that has lost its disk keeps room for these, and may ask before it has been missed here.
   said.set_single_copy_bytes(replicas_.single_copy_bytes(caller));
   said.set_overdue_bytes(rebalancer_.overdue_bytes());
@@ -204,6 +206,13 @@ Task<pb::Reply> ReplicaReporter::answer(InventoryVersion caller, pb::ReplicaQuer
   for (int i = 0; i < std::ssize(digests); ++i) {
     said.mutable_answers(i)->set_digest(digests[i].all);
     said.mutable_answers(i)->set_summary_digest(digests[i].summary);
+  }
+  for (int i = 0; i < std::min(query.keys_size(), query.needed_slots_size()); ++i) {
+    const SegmentKey key = decode(query.keys(i));
+    const StoredSegment* own = store_.find(key);
+    if (own && !own->release.empty() && own->needed_slots() < query.needed_slots(i) &&
+        std::cmp_less(i, tuning::kSegmentsPerReplicaQuery))
+      *said.mutable_answers(i)->mutable_release() = store_.release_of(key, *own);
   }
   // A third copy that has missed a refill still has its partner, and would never ask by itself.
   for (int i = 0; i < std::min(query.keys_size(), query.generations_size()); ++i) {

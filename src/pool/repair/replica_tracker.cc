@@ -90,15 +90,18 @@ std::vector<InventoryVersion> ReplicaTracker::versions_in_use() const {
 }
 
 // A later revision of the same run does not matter here: what it gave up is on two other nodes.
+bool ReplicaTracker::is_present(InventoryVersion partner) const {
+  std::optional<InventoryVersion> present = peers_.version_of(partner.node);
+  if (!present && peers_.is_vouched_for(partner.node))
+    present = peers_.hearsay_of(partner.node).transform([](const auto& it) { return it.version; });
+  return present && present->run == partner.run;
+}
+
 uint64_t ReplicaTracker::single_copy_bytes(std::optional<InventoryVersion> caller) const {
   uint64_t single = 0;
   for (const auto& [version, bytes] : bytes_by_version_) {
-    std::optional<InventoryVersion> present = peers_.version_of(version.node);
-    if (!present && peers_.is_vouched_for(version.node))
-      present =
-          peers_.hearsay_of(version.node).transform([](const auto& it) { return it.version; });
     const bool has_restarted = caller && caller->node == version.node && caller->run != version.run;
-    if (!present || present->run != version.run || has_restarted) single += bytes;
+    if (!is_present(version) || has_restarted) single += bytes;
   }
   return single;
 }

@@ -41,6 +41,7 @@ class ReplicaTracker {
   // Counts a segment unless it is known to be on a node that this one or a peer reaches. A caller's
   // own word on its version may be later than the heartbeats'.
   uint64_t single_copy_bytes(std::optional<InventoryVersion> caller = {}) const;
+  bool is_single(SegmentKey key) const { return !is_present(of(key)); }
   // Of those, the ones that have no partner, or one that may turn out to be lost.
   uint64_t overdue_bytes() const;
 
@@ -56,6 +57,7 @@ class ReplicaTracker {
   };
 
   Entry erase(SegmentKey key);
+  bool is_present(InventoryVersion partner) const;
   bool vouches(OwnerId owner, InventoryVersion partner) const;
 
   Loop& loop_;

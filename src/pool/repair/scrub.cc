@@ -20,14 +20,6 @@ namespace {
 
 using Cache = SegmentStore::Cache;
 
-pb::Hole hole_at(ByteRange range, uint32_t right_checksum) {
-  pb::Hole hole;
-  hole.set_offset(range.offset);
-  hole.set_length(range.length);
-  hole.set_checksum(right_checksum);
-  return hole;
-}
-
 // The records of an earlier generation's block, beside the slots that `image` has in that block.
 Bytes with_present_slots(ByteView image, uint32_t slots, ByteRange block, Bytes former) {
   const uint64_t summary = image.size() - summary_bytes(SegmentView({}, image, slots).slots());
@@ -110,7 +102,7 @@ Task<Completion> Scrub::complete_later_copy(SegmentKey key, pb::PutSegment& late
   const StoredSegment* found = store_.find(key);
   Bytes& image = *later.mutable_data();
   if (!found || found->generation >= decode(later.generation()) || found->bytes != image.size() ||
-      found->slots != later.slots() || found->is_packed() || !later.omitted_offsets().empty())
+      found->slots != later.slots())
     co_return std::nullopt;
   const StoredSegment segment = *found;
   const auto own = co_await read_verified(key);
@@ -126,7 +118,8 @@ Task<Completion> Scrub::complete_later_copy(SegmentKey key, pb::PutSegment& late
     }
   }
   if (!store_.is_at_rest(key, segment.generation) ||
-      store_.find(key)->variants != segment.variants || store_.find(key)->is_packed())
+      store_.find(key)->variants != segment.variants || store_.is_changing_variants(key) ||
+      !store_.find(key)->is_in_same_place(segment))
     co_return std::nullopt;
   if (!take_summary(key, later, image, {})) co_return keep_all_that_differs(key, *own, later);
 
@@ -134,7 +127,17 @@ Task<Completion> Scrub::complete_later_copy(SegmentKey key, pb::PutSegment& late
   Bytes completed = image;
   const SegmentView listed(key.name, image, segment.slots);
   const SegmentView here(key.name, own->data(), segment.slots);
+  const Omissions omitted = Omissions::of(later);
+  const auto is_needed = [&](uint32_t number) {
+    return omitted.empty() || test_bit(later.release().needed(), number);
+  };
+  for (uint32_t number = 0; number < listed.slots(); ++number) {
+    const SlotSummary slot = listed.slot(number).value_or(SlotSummary{});
+    if (is_needed(number) && omitted.touch({slot.offset, slot.record_bytes}))
+      co_return std::nullopt;
+  }
   for (const uint32_t number : take_records(key.name, completed, segment.slots, versions)) {
+    if (!is_needed(number)) continue;
     const SlotSummary slot = listed.slot(number).value_or(SlotSummary{});
     const ByteRange record{slot.offset, slot.record_bytes};
     const ByteRange place{image.size() - summary_bytes(listed.slots() - number), summary_bytes(1)};
@@ -150,20 +153,24 @@ Task<Completion> Scrub::complete_later_copy(SegmentKey key, pb::PutSegment& late
       kept.insert(block.offset / journal_.extent_bytes());
     }
   }
-  // Only the block itself would stay. If this copy has replaced another, that record is in a
-  // variant.
-  if (std::ranges::any_of(kept, [&](uint32_t block) { return segment.variants_of(block) > 0; }))
-    co_return std::nullopt;
-  rare_path<"scrub: a copy with holes replaces one that has missed a refill">();
-  image = std::move(completed);
-  later.set_checksum(checksum(image));
   std::vector<StoredSegment::Variant> variants;
   for (const uint32_t block : kept) {
+    // The blocks of a packed copy have no extents of their own.
+    if (segment.is_packed() || segment.variants_of(block) == kMaxVariantsOfBlock)
+      co_return std::nullopt;
     const auto [offset, length] = store_.range_of(segment, block);
-    variants.push_back({block, segment.blocks[block].extent});
-    if (offset + length > image.size() - summary_bytes(segment.slots))
-      variants.back().former = {segment.generation, segment.generation_signature};
+    for (uint32_t number = 0; number <= segment.variants_of(block); ++number) {
+      const StoredSegment::Variant* held = segment.variant_of(block, number);
+      variants.push_back(held ? *held
+                              : StoredSegment::Variant{block, segment.blocks[block].extent});
+      if (!variants.back().former && offset + length > image.size() - summary_bytes(segment.slots))
+        variants.back().former = {segment.generation, segment.generation_signature};
+    }
   }
+  rare_path<"scrub: a copy with holes replaces one that has missed a refill">();
+  const ByteRange all{0, image.size()};
+  image = omitted.unpack(all, omitted.pack(all, completed));
+  later.set_checksum(checksum(image));
   co_return variants;
 }
 
@@ -178,7 +185,9 @@ Completion Scrub::keep_all_that_differs(SegmentKey key, const pb::PutSegment& ow
   const bool has_false_hole = std::ranges::any_of(later.holes(), [&](const pb::Hole& hole) {
     return hole.checksum() == block_checksum(bytes_in(later, {hole.offset(), hole.length()}));
   });
-  if (has_false_hole || !segment.variants.empty() || store_.is_changing_variants(key)) return {};
+  if (has_false_hole || !segment.variants.empty() || segment.is_packed() ||
+      !later.omitted_offsets().empty())
+    return {};
   std::vector<StoredSegment::Variant> kept;
   uint64_t combinations = 1;  // Of the summary, if its kept blocks get all the variants they can.
   for (uint32_t block = 0; block < segment.blocks.size(); ++block) {
@@ -285,6 +294,12 @@ Task<> Scrub::suspect_loop() {
 }
 
 Task<Result<pb::PutSegment>> Scrub::read_verified(SegmentKey key, Cache cache) {
+  Variants unused;
+  co_return co_await check(key, cache, unused);
+}
+
+// `versions` gets every other version of each hole, whether or not this node has room to keep it.
+Task<Result<pb::PutSegment>> Scrub::check(SegmentKey key, Cache cache, Variants& versions) {
   const StoredSegment* found = store_.find(key);
   if (!found) co_return fail(Code::not_found);
   const StoredSegment segment = *found;
@@ -340,6 +355,8 @@ Task<Result<pb::PutSegment>> Scrub::read_verified(SegmentKey key, Cache cache) {
       theirs.erase(*held[offset].insert(*variant).first);
     }
     theirs.erase(data.substr(offset, length));
+    versions[offset] = theirs;
+    if (held.contains(offset)) versions[offset].insert(held[offset].begin(), held[offset].end());
     wanted[offset] = std::move(theirs);
   }
   if (!store_.find(key)) co_return fail(Code::not_found);
@@ -360,32 +377,20 @@ Task<Result<pb::PutSegment>> Scrub::read_verified(SegmentKey key, Cache cache) {
   co_return copy;
 }
 
-// Nothing is signed of a segment that was never refilled, so only checksums vouch for its summary.
 Task<Result<pb::PutSegment>> Scrub::read_needed(SegmentKey key) {
-  auto copy = co_await read_verified(key, Cache::bypassed);
-  if (!copy) co_return copy;
-  const StoredSegment segment = *store_.find(key);
-  const uint64_t summary = summary_bytes(segment.slots);
-  Bytes& image = *copy->mutable_data();
   Variants variants;
-  bool is_vouched_for = true;
-  for (const pb::Hole& hole : copy->holes()) {
-    const ByteRange range{hole.offset(), hole.length()};
-    const size_t block = range.offset / journal_.extent_bytes();
-    bool is_right = false;
-    for (uint32_t number = 1; number <= segment.variants_of(block) && !is_right; ++number) {
-      const auto variant = co_await store_.salvage(key, range, Cache::bypassed, number);
-      if (!variant) co_return fail(variant);
-      is_right = may_replace(key, segment, block, image, *variant);
-      if (is_right) image.replace(range.offset, range.length, *variant);
-      variants[range.offset].insert(*variant);
+  auto copy = co_await check(key, Cache::bypassed, variants);
+  if (!copy) co_return copy;
+  const StoredSegment& segment = *store_.find(key);
+  Bytes& image = *copy->mutable_data();
+  for (const auto& [offset, versions] : variants) {
+    for (const Bytes& version : versions) {
+      if (may_replace(key, segment, offset / journal_.extent_bytes(), image, version))
+        image.replace(offset, version.size(), version);
     }
-    is_vouched_for &= is_right || range.offset + range.length + summary <= segment.bytes;
   }
-  if (!store_.is_at_rest(key, segment.generation) || !store_.find(key)->is_in_same_place(segment))
-    co_return fail(Code::conflict, "the copy has changed");
-  if (!copy->has_release() || (segment.generation == Serial{} && !is_vouched_for) ||
-      !take_summary(key, *copy, image, variants))
+  if (segment.generation == Serial{}) take_slots(key.name, image, segment.slots, variants);
+  if (!copy->has_release() || !take_summary(key, *copy, image, variants))
     co_return fail(Code::corrupt, "the copy's summary is in doubt");
   take_records(key.name, image, segment.slots, variants);
   if (!SegmentView(key.name, image, segment.slots).has_records(copy->release().needed()))
@@ -432,7 +437,7 @@ Task<std::optional<Bytes>> Scrub::mend_block(SegmentKey key, StoredSegment segme
   const ByteRange range = store_.range_of(segment, block);
   const std::optional<Bytes> right = co_await find_right_bytes(key, segment, block, image, theirs);
   if (!right || !store_.is_at_rest(key, segment.generation)) co_return std::nullopt;
-  // The blocks of a packed copy share sectors, so the Packer mends it, from its variants.
+  // The blocks of a packed copy share sectors, so the Packer mends it, by writing it anew.
   if (store_.find(key)->is_packed() || !store_.find(key)->is_in_same_place(segment)) {
     theirs.insert(*right);
     co_return std::nullopt;

@@ -48,8 +48,8 @@ class Scrub {
       SegmentKey key, SegmentStore::Cache cache = SegmentStore::Cache::may_answer);
 
   // The same, for a copy with a release. It fails unless that has its summary and every record
-  // that is still needed, if only in variants. The result has no holes, but other bytes may be
-  // wrong.
+  // that is still needed, if only in variants or on peers. The result has no holes, but other bytes
+  // may be wrong.
   Task<Result<pb::PutSegment>> read_needed(SegmentKey key);
 
   // A hash of what a copy with these variants lacks, or 0 if it has no holes. Peers compare these.
@@ -74,6 +74,7 @@ class Scrub {
   uint64_t ever_damaged() const { return ever_damaged_; }
 
  private:
+  Task<Result<pb::PutSegment>> check(SegmentKey key, SegmentStore::Cache cache, Variants& versions);
   void note_checked(SegmentKey key, bool met_bad_bytes, uint32_t damage_left);
   Task<> scrub_loop();
   Task<> suspect_loop();

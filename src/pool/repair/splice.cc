@@ -100,6 +100,25 @@ bool take_from_variants(Bytes& image, ByteRange range, const Variants& variants,
   return false;
 }
 
+// Such a segment has its records end to end. A slot that fits the record here comes first, so that
+// one liar among the peers cannot have that record replaced.
+void take_slots(Serial name, Bytes& image, uint32_t slots, const Variants& variants) {
+  const SegmentView view(name, image, slots);
+  for (uint32_t number = 0; number < view.slots(); ++number) {
+    const ByteRange place{image.size() - summary_bytes(view.slots() - number), summary_bytes(1)};
+    const SlotSummary before =
+        number > 0 ? view.slot(number - 1).value_or(SlotSummary{}) : SlotSummary{};
+    for (const bool must_fit_record : {true, false}) {
+      if (view.slot(number)) break;
+      take_from_variants(image, place, variants, [&] {
+        const std::optional<SlotSummary> slot = view.slot(number);
+        return slot && slot->offset == before.offset + before.record_bytes &&
+               (!must_fit_record || view.has_record(number, *slot));
+      });
+    }
+  }
+}
+
 std::vector<uint32_t> take_records(Serial name, Bytes& image, uint32_t slots,
                                    const Variants& variants) {
   const SegmentView view(name, image, slots);

@@ -32,6 +32,8 @@ using Variants = std::map<uint64_t, std::set<Bytes>>;
 // accepts the image. If it accepts none, the image is left as it was.
 bool take_from_variants(Bytes& image, ByteRange range, const Variants& variants,
                         const std::function<bool()>& is_right);
+// Does that for each damaged slot of a segment that was never refilled, and so has no signature.
+void take_slots(Serial name, Bytes& image, uint32_t slots, const Variants& variants);
 // Does that for each record in the image's summary. Returns the slots whose records none has.
 std::vector<uint32_t> take_records(Serial name, Bytes& image, uint32_t slots,
                                    const Variants& variants);

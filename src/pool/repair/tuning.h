@@ -58,6 +58,9 @@ constexpr Duration kOwnerCountsAsStoppedAfter = 15s;
 constexpr uint64_t kRoomByPackingDivisor = 16;
 // Before a copy that could not be packed, or would not have shrunk, is read again.
 constexpr Duration kPackingRetryDelay = 30s;
+// Between two searches of the peers for the releases of stopped hosts. A search asks about one
+// query's segments in each kRepairCheckInterval.
+constexpr Duration kReleaseSearchDelay = 5s;
 // Every answer with an owner's credit names up to this many, so it must stay small.
 constexpr int kPackedSegmentsPerReport = 32;
 
@@ -88,6 +91,8 @@ constexpr int kDamagedSegmentsPerReport = 32;
 // seems uneven. They are moved at once while an owner finds no room.
 constexpr double kMaxFullnessGap = 0.05;
 constexpr Duration kRebalanceAfter = 3s;
+// None is moved while the pool has single copies, unless their total has stood still for this long.
+constexpr Duration kRepairCountsAsStuckAfter = 30s;
 // Segments that were chosen to move stay chosen for this long, and for this many repair passes. One
 // pass copies a segment and the next drops it, however long each takes.
 constexpr Duration kMinRebalanceAttemptTime = 6s;

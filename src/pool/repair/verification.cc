@@ -26,6 +26,13 @@ Task<bool> is_dispensable(Loop& loop, const SegmentStore& store, const DiskWatch
   }
 }
 
+pb::Reply verified_up_to(std::optional<SegmentKey> key) {
+  pb::Reply reply;
+  pb::CopyCursor& next = *reply.mutable_copies_verified();
+  if (key) *next.mutable_after() = encode(*key);
+  return reply;
+}
+
 }  // namespace
 
 Task<pb::Reply> verify_other_copies(Loop& loop, const SegmentStore& store, const DiskWatch& disk,
@@ -45,10 +52,24 @@ Task<pb::Reply> verify_other_copies(Loop& loop, const SegmentStore& store, const
     co_return error_reply({Code::conflict, "no other node can read a good copy of some pages of " +
                                                host_name(keys[i].owner)});
   }
-  pb::Reply reply;
-  pb::CopyCursor& next = *reply.mutable_copies_verified();
-  if (key) *next.mutable_after() = encode(*key);
-  co_return reply;
+  co_return verified_up_to(key);
+}
+
+// A read fails only if the copy has gone, or is being refilled or packed, which reads it too.
+Task<pb::Reply> read_single_copies(const SegmentStore& store, const ReplicaTracker& replicas,
+                                   Scrub& scrub, pb::CopyCursor cursor) {
+  std::optional<SegmentKey> key;
+  if (cursor.has_after()) key = decode(cursor.after());
+  std::vector<Task<Result<pb::PutSegment>>> reads;
+  for (size_t seen = 0;
+       seen < tuning::kRepairSegmentsPerYield && reads.size() < tuning::kVerifiedSegmentsAtOnce &&
+       (key = store.first_after(key));
+       ++seen) {
+    if (replicas.is_single(*key))
+      reads.push_back(scrub.read_verified(*key, SegmentStore::Cache::bypassed));
+  }
+  co_await gather(std::move(reads));
+  co_return verified_up_to(key);
 }
 
 }  // namespace tierswap

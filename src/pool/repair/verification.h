@@ -14,4 +14,9 @@ namespace tierswap {
 Task<pb::Reply> verify_other_copies(Loop& loop, const SegmentStore& store, const DiskWatch& disk,
                                     ReplicaQuery& query, pb::CopyCursor cursor);
 
+// For the removal of another node, which is silent. Reads the next copies here that have no running
+// partner, so that their damage is known.
+Task<pb::Reply> read_single_copies(const SegmentStore& store, const ReplicaTracker& replicas,
+                                   Scrub& scrub, pb::CopyCursor cursor);
+
 }  // namespace tierswap

@@ -30,6 +30,9 @@ bool DiskWatch::was_slow_to_commit() const {
 Task<> DiskWatch::probe_loop() {
   for (int failures = 0;;) {
     co_await loop_.sleep(tuning::kDiskProbeInterval);
+    slow_probes_ = was_slow_to_commit() ? slow_probes_ + 1 : 0;
+    // Hosts avoid a slow node, so it may get no commit that would show its recovery.
+    if (slow_probes_ > 0 && !is_slow_to_commit()) std::ignore = journal_.durable();
     const Time began = loop_.now();
     failures = co_await can_read() ? 0 : failures + 1;
     // A read that by itself outlasts every caller does not show that the disk works.

@@ -14,7 +14,7 @@ namespace tierswap {
 
 class DiskWatch {
  public:
-  DiskWatch(Loop& loop, Nvm& nvm, const Journal& journal, SegmentStore& store)
+  DiskWatch(Loop& loop, Nvm& nvm, Journal& journal, SegmentStore& store)
       : loop_(loop), nvm_(nvm), journal_(journal), store_(store) {}
   void start() { scope_.spawn(probe_loop()); }
 
@@ -24,6 +24,7 @@ class DiskWatch {
   bool reads_hang() const;
   bool is_slow_to_commit() const;   // A commit is under way, and it or the last one has taken long.
   bool was_slow_to_commit() const;  // The same, also between two commits.
+  bool has_long_been_slow() const { return slow_probes_ >= tuning::kSlowDiskProbes; }
 
  private:
   Task<> probe_loop();
@@ -32,11 +33,12 @@ class DiskWatch {
 
   Loop& loop_;
   Nvm& nvm_;
-  const Journal& journal_;
+  Journal& journal_;
   SegmentStore& store_;
   HangWatch hangs_{loop_, tuning::kDiskHangsAfter};
   std::optional<SegmentKey> last_probed_;
   uint64_t probes_ = 0;
+  uint64_t slow_probes_ = 0;  // In a row.
   bool reads_fail_ = false;
   bool has_relapsed_ = false;  // The present fault began soon after the last had ended.
   Time failed_at_;

@@ -41,6 +41,12 @@ bool Omissions::fit(ByteView segment) const {
   return ranges_.size() <= kMaxSegmentSlots + 1;
 }
 
+bool Omissions::touch(ByteRange range) const {
+  return std::ranges::any_of(ranges_, [range](ByteRange it) {
+    return it.offset < range.offset + range.length && range.offset < it.offset + it.length;
+  });
+}
+
 std::vector<Omissions::Piece> Omissions::stored_of(ByteRange range) const {
   std::vector<Piece> pieces;
   const uint64_t end = range.offset + range.length;

@@ -35,6 +35,7 @@ class Omissions {
   uint64_t bytes() const;
   // Whether they ascend, and the segment has zeros there. All else may be used only if so.
   bool fit(ByteView segment) const;
+  bool touch(ByteRange range) const;
 
   struct Piece {
     ByteRange range;

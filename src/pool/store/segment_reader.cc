@@ -30,6 +30,7 @@ Task<std::optional<pb::Reply>> SegmentReader::try_read(const pb::Request& reques
     rare_path<"store: a segment or its owner goes during a read">();
     co_return std::nullopt;
   }
+  *data = place->segment.omitted.unpack({read.offset(), read.length()}, std::move(*data));
   place->segment.apply_mask(read.offset(), *data);
   *reply.mutable_generation() = encode(place->segment.generation);
   reply.set_data(std::move(*data));
@@ -61,11 +62,10 @@ std::optional<SegmentReader::Place> SegmentReader::locate(const pb::Request& req
       (fence != state_.fences().end() && fence->second > Epoch{request.epoch()}))
     return {};
   const StoredSegment& segment = found->second;
-  if (!segment.variants.empty() || segment.is_packed() ||
-      range.offset + range.length > segment.bytes)
-    return {};
-  return Place{store_.on_disk(segment, range),
-               {.generation = segment.generation, .masked = segment.masked}};
+  if (!segment.variants.empty() || range.offset + range.length > segment.bytes) return {};
+  return Place{
+      store_.on_disk(segment, range),
+      {.generation = segment.generation, .masked = segment.masked, .omitted = segment.omitted}};
 }
 
 }  // namespace tierswap

@@ -29,7 +29,7 @@ class SegmentReader {
  private:
   struct Place {
     std::vector<ByteRange> runs;
-    StoredSegment segment;  // Only its generation and its mask.
+    StoredSegment segment;  // Only its generation, its mask and its omissions.
   };
 
   std::optional<Place> locate(const pb::Request& request) const;

@@ -55,6 +55,14 @@ uint64_t pool_extent_bytes(uint64_t disk_bytes) {
   return std::clamp(std::bit_floor(disk_bytes >> 22), 16 * kKiB, kMaxExtentBytes);
 }
 
+pb::Hole hole_at(ByteRange range, uint32_t right_checksum) {
+  pb::Hole hole;
+  hole.set_offset(range.offset);
+  hole.set_length(range.length);
+  hole.set_checksum(right_checksum);
+  return hole;
+}
+
 bool has_possible_holes(const pb::PutSegment& copy) {
   uint64_t end = 0;
   for (const pb::Hole& hole : copy.holes()) {
@@ -270,7 +278,7 @@ void SegmentStore::release_variants(SegmentKey key, const StoredSegment& former)
   for (const StoredSegment::Variant& variant : former.variants) {
     if (now != state_.segments().end() && std::ranges::count(now->second.variants, variant) > 0)
       continue;
-    journal_.release(variant.extent);
+    if (inherited_.erase(variant.extent) == 0) journal_.release(variant.extent);
     count_variant(key.owner, -1);
     on_use_changed_(key.owner);
   }

@@ -17,6 +17,7 @@ namespace tierswap {
 // Small, so that rounding a segment up wastes little; larger on a large disk, to bound the index.
 uint64_t pool_extent_bytes(uint64_t disk_bytes);
 
+pb::Hole hole_at(ByteRange range, uint32_t right_checksum);
 // Whether each is a block of some node, and they ascend. That bounds the work for each copy.
 bool has_possible_holes(const pb::PutSegment& copy);
 bool touches_a_hole(const pb::PutSegment& copy, ByteRange range);

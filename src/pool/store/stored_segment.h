@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <optional>
 #include <ranges>
 #include <vector>
@@ -77,6 +78,15 @@ struct StoredSegment {
     return generation < decode(offered.below()) &&
            (release.empty() || (is_subset(offered.needed(), held.needed()) &&
                                 !is_subset(held.needed(), offered.needed())));
+  }
+
+  uint32_t needed_slots() const {
+    if (release.empty()) return slots;
+    pb::Release held;
+    held.ParseFromString(release);
+    uint32_t count = 0;
+    for (const char bits : held.needed()) count += std::popcount(static_cast<uint8_t>(bits));
+    return count;
   }
 
   uint32_t variants_of(size_t block) const {

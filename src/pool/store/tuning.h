@@ -28,6 +28,8 @@ constexpr uint32_t kSignatureSamplesPerOwner = 16;
 // While commits take this long, callers are told to go on waiting. A call may need six in a row,
 // and the shortest timeout of a patient call is 5 s.
 constexpr Duration kSlowCommitTime = 500ms;
+// `status` names a disk once that has lasted for so many probes. One hiccup is no news.
+constexpr uint64_t kSlowDiskProbes = 15;
 // A read or a sync that takes this long counts as hung. No caller waits any longer for one.
 constexpr Duration kDiskHangsAfter = 10s;
 // If one read takes this long, a connection's thread leaves its reads to the loop, which watches

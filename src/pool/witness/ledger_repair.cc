@@ -97,6 +97,8 @@ Task<std::optional<OwnerId>> LedgerRepair::hand_over_heads(
   for (const auto& [owner, root] : roots) {
     // No start has served before two nodes had its manifest.
     if (staying_holders(found.held[{owner, Part::manifest}], {Epoch{}, 1}) == 0) continue;
+    // A node that has lost its disk has no head to leave, and its host counts it as lost.
+    if (!state_.bequest_of(owner).has_head()) continue;
     const auto is_heir = [&, &own = state_.bequest_of(owner)](const auto& peer) {
       return stays(peer.first) &&
              std::ranges::all_of(own.witnesses(),

@@ -84,6 +84,8 @@ Task<> LedgerStore::bequeath(OwnerId owner) {
   pb::Bequest own;
   *own.mutable_head() = state_.head_of(owner);
   *own.add_witnesses() = state_.witness();
+  if (fences_.highest(owner) > Epoch{own.head().number().epoch()})
+    own.mutable_witnesses(0)->clear_boot();  // BEQUEST_SHOWS_A_LATER_FENCE
   co_await inherit(owner, std::move(own));
 }
 

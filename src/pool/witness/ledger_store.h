@@ -34,6 +34,8 @@ class LedgerStore {
     roots_.start();
   }
 
+  RootWatch& roots() { return roots_; }
+
   // Both have passed their owner's fence. A record takes effect before the first wait.
   Task<pb::Reply> record(OwnerId owner, Epoch epoch, pb::LedgerRecord record);
   Task<pb::Reply> read(OwnerId owner, pb::ReadLedger request);

@@ -220,10 +220,9 @@ Task<bool> RecordLog::open() {
       !log.extents().empty() && log.first_batch() >= RecordRing::kFirstSealedNumber;
   Task<Findings> reading = has_seals ? read_sealed_ring(log) : read_unsealed_ring(log);
   const Findings found = co_await reading;
-  const uint64_t found_end =
-      found.batches.empty() ? log.first_batch() : found.batches.rbegin()->first + 1;
   replay(found.batches);
-  const uint64_t end = std::max(found_end, machine_.rollback_marker.last_logged_batch() + 1);
+  const uint64_t end =
+      std::max(found.end_in(log), machine_.rollback_marker.last_logged_batch() + 1);
   // Only the marker can show that no acknowledged batch lies in what could not be read.
   const bool is_whole = log.extents().empty() || (found.batches.size() == end - log.first_batch() &&
                                                   (found.is_certain || journal_.has_own_marker()));
@@ -299,7 +298,9 @@ Task<RecordLog::Findings> RecordLog::read_sealed_ring(const pb::PoolChange::Reco
       is_sealed &= RecordRing::is_sealed(bytes, at);
     }
   }
-  co_return Findings{RecordRing::scan(bytes, found), is_sealed, is_sealed};
+  Findings findings{.batches = RecordRing::scan(bytes, found), .is_sealed = is_sealed};
+  findings.is_certain = is_sealed || !RecordRing::may_hide(findings.end_in(found), bytes, found);
+  co_return findings;
 }
 
 // Without seals a misread batch looks like a torn one, and two reads that agree are the best

@@ -71,6 +71,10 @@ class RecordLog {
 
  private:
   struct Findings {
+    uint64_t end_in(const pb::PoolChange::RecordLog& log) const {
+      return batches.empty() ? log.first_batch() : batches.rbegin()->first + 1;
+    }
+
     std::map<uint64_t, pb::LoggedRecords> batches;
     bool is_certain = false;  // That the ring has no others.
     bool is_sealed = false;   // In every sector.

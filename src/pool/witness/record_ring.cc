@@ -42,6 +42,47 @@ Bytes without_seals(ByteView sectors) {
   return contents;
 }
 
+// That of a whole batch of this log, if one begins here.
+std::optional<ByteView> payload_in(ByteView contents, const pb::PoolChange::RecordLog& log) {
+  const auto header = load<Header>(contents);
+  const ByteView payload = contents.substr(sizeof header, header.length);
+  if (payload.size() != header.length ||
+      header.checksum != checksum(payload, log.key() + header.number))
+    return {};
+  return payload;
+}
+
+std::optional<uint64_t> end_of_batch(uint64_t number, ByteView bytes,
+                                     const pb::PoolChange::RecordLog& log) {
+  const Bytes contents = without_seals(bytes);
+  for (uint64_t block = 0; block < bytes.size() / kBlockSize; ++block) {
+    const ByteView rest = ByteView(contents).substr(block * kContentsPerBlock);
+    if (load<Header>(rest).number != number) continue;
+    if (const auto payload = payload_in(rest, log))
+      return block * kBlockSize + bytes_for(payload->size());
+  }
+  return {};
+}
+
+// Each run writes its first batch at the start. One that fits a sector cannot be torn, so with a
+// wrong checksum it is of an earlier run.
+bool is_unused(ByteView bytes, const pb::PoolChange::RecordLog& log) {
+  const ByteView first = bytes.substr(0, kContentsPerSector);
+  return RecordRing::is_sealed(bytes, 0) &&
+         load<Header>(first).length <= first.size() - sizeof(Header) && !payload_in(first, log);
+}
+
+bool may_begin_damaged_batch(uint64_t number, ByteView bytes, uint64_t start) {
+  if (!RecordRing::is_sealed(bytes, start)) return true;
+  const auto header = load<Header>(bytes.substr(start));
+  if (header.number != number) return false;
+  const uint64_t end = std::min(start + bytes_for(header.length), bytes.size());
+  for (uint64_t at = start; at < end; at += kSectorSize) {
+    if (!RecordRing::is_sealed(bytes, at)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::map<uint64_t, pb::LoggedRecords> RecordRing::scan(ByteView bytes,
@@ -51,13 +92,20 @@ std::map<uint64_t, pb::LoggedRecords> RecordRing::scan(ByteView bytes,
   const Bytes contents = has_seals ? without_seals(bytes) : Bytes(bytes);
   const uint64_t step = has_seals ? kContentsPerBlock : kBlockSize;
   for (bytes = contents; !bytes.empty(); bytes.remove_prefix(step)) {
-    const auto header = load<Header>(bytes);
-    if (header.number < log.first_batch() || header.length > bytes.size()) continue;
-    const Bytes payload(bytes.substr(sizeof header, header.length));
-    if (header.checksum != checksum(payload, log.key() + header.number)) continue;
-    ensure(batches[header.number].ParseFromString(payload), "a right checksum covers a batch");
+    const uint64_t number = load<Header>(bytes).number;
+    if (number < log.first_batch()) continue;
+    if (const auto payload = payload_in(bytes, log))
+      ensure(batches[number].ParseFromString(Bytes(*payload)), "a right checksum covers a batch");
   }
   return batches;
+}
+
+// A batch follows the one before it, or begins at the start.
+bool RecordRing::may_hide(uint64_t number, ByteView bytes, const pb::PoolChange::RecordLog& log) {
+  const std::optional<uint64_t> after = end_of_batch(number - 1, bytes, log);
+  if (!after) return !is_unused(bytes, log);
+  return may_begin_damaged_batch(number, bytes, *after % bytes.size()) ||
+         may_begin_damaged_batch(number, bytes, 0);
 }
 
 bool RecordRing::is_sealed(ByteView bytes, uint64_t at) {

@@ -30,6 +30,8 @@ class RecordRing {
   // The whole batches that the ring's bytes have from the log's first on, by number.
   static std::map<uint64_t, pb::LoggedRecords> scan(ByteView bytes,
                                                     const pb::PoolChange::RecordLog& log);
+  // Whether damage may be why the bytes of a ring with seals lack the batch of that number.
+  static bool may_hide(uint64_t number, ByteView bytes, const pb::PoolChange::RecordLog& log);
   // Whether the sector at this offset of the ring's bytes has its seal.
   static bool is_sealed(ByteView bytes, uint64_t at);
   // The write that leaves one of the ring's extents with seals and no batch.

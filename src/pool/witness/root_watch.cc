@@ -20,6 +20,7 @@ Task<> RootWatch::watch_loop() {
       if (const std::optional<uint32_t> host = host_named(name); host && record.has_ledger_head())
         note(OwnerId{*host}, record.ledger_head());
     }
+    if (on_read) on_read(*disks);
     read_.notify();
   }
 }

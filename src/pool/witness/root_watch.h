@@ -22,6 +22,8 @@ class RootWatch {
 
   void start() { scope_.spawn(save_loop()); }  // Once the journal takes changes.
   void add_to(pb::LedgerCopy& copy, OwnerId owner) const;
+  // With all nodes' records, which it has read anyway.
+  std::function<void(const std::map<std::string, pb::DiskRecord>&)> on_read;
 
  private:
   Task<> watch_loop();

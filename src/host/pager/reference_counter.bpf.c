@@ -1,0 +1,98 @@
+// The kernel's half of reference_counter.h. It is attached to nothing, runs only within the
+// daemon's own system call, and only reads. libbpf finds the fields below by name in the running
+// kernel.
+#include <linux/bpf.h>
+// After it.
+#include <bpf/bpf_core_read.h>
+#include <bpf/bpf_helpers.h>
+
+#pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
+typedef struct {
+  int counter;
+} atomic_t;
+struct folio {
+  atomic_t _mapcount;  // One less than the page table entries that map it.
+  atomic_t _refcount;
+};
+struct xa_node {
+  unsigned char shift;
+  void* slots[64];
+};
+struct xarray {
+  void* xa_head;
+};
+struct address_space {
+  struct xarray i_pages;
+};
+struct file {
+  struct address_space* f_mapping;
+};
+struct fdtable {
+  struct file** fd;
+};
+struct files_struct {
+  struct fdtable* fdt;
+};
+struct task_struct {
+  struct files_struct* files;
+};
+#pragma clang attribute pop
+
+enum { kUnknown = -1, kBitsPerLevel = 6, kSlots = 1 << kBitsPerLevel, kMaxLevels = 11 };
+
+// The low bits of an entry in a file's tree of pages. See Linux's include/linux/xarray.h.
+enum { kSwappedOut = 1, kInternal = 2, kTagMask = 3, kLastSpecialEntry = 4096 };
+
+static int count_in(struct folio* folio) {
+  // One load takes both. A mapping gets its reference first, and drops it last, so a concurrent
+  // fault or unmapping can only raise the result.
+  union {
+    __u64 both;
+    int each[2];
+  } counts;
+  if (bpf_core_field_offset(folio->_mapcount) % sizeof counts != 0 ||
+      bpf_core_field_offset(folio->_refcount) !=
+          bpf_core_field_offset(folio->_mapcount) + sizeof(int) ||
+      bpf_core_read(&counts, sizeof counts, &folio->_mapcount) != 0) {
+    return kUnknown;
+  }
+  const int mappings = counts.each[0] + 1;
+  return counts.each[1] - mappings - 1;  // The file has one.
+}
+
+// The arguments are an open descriptor of a memfd, and a page's number.
+SEC("raw_tp")
+int count_other_references(struct bpf_raw_tracepoint_args* call) {
+  const __u64 page = call->args[1];
+  struct task_struct* caller = (struct task_struct*)bpf_get_current_task();
+  struct file** files = BPF_CORE_READ(caller, files, fdt, fd);
+  struct file* file = 0;
+  __u64 entry = 0;
+  if (bpf_probe_read_kernel(&file, sizeof file, files + call->args[0]) != 0 ||
+      BPF_CORE_READ_INTO(&entry, file, f_mapping, i_pages.xa_head) != 0) {
+    return kUnknown;
+  }
+  __u64 index = page;  // Within `entry`.
+  for (int level = 0; level <= kMaxLevels; ++level) {
+    if (entry == 0 || (entry & kSwappedOut) != 0) return 0;
+    if ((entry & kTagMask) != kInternal) {
+      if (index == 0) return count_in((struct folio*)entry);
+      return level == 0 ? 0 : kUnknown;  // The file has only page 0, or this is a huge page.
+    }
+    struct xa_node* node = (struct xa_node*)(entry - kInternal);
+    unsigned char shift = 0;
+    if (entry <= kLastSpecialEntry || bpf_core_field_size(node->slots) != kSlots * sizeof entry ||
+        bpf_core_read(&shift, sizeof shift, &node->shift) != 0) {
+      return kUnknown;
+    }
+    const __u64 slot = index >> shift;
+    if (slot >= kSlots) return level == 0 ? 0 : kUnknown;  // The tree ends before it.
+    void** slots = __builtin_preserve_access_index(&node->slots[0]);
+    if (bpf_probe_read_kernel(&entry, sizeof entry, slots + slot) != 0) return kUnknown;
+    index -= slot << shift;
+  }
+  return kUnknown;
+}
+
+// Linux lets only a program with such terms read its memory.
+char terms[] SEC("license") = "Dual BSD/GPL";

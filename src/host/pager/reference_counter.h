@@ -1,0 +1,29 @@
+// Reads the kernel's count of references to a page of a memfd, with a BPF program. A process has
+// one, which any thread may call. It never waits. See journal/bugs/1595.
+#pragma once
+
+#include <optional>
+
+#include "attach/memfd.h"
+
+namespace tierswap {
+
+class ReferenceCounter {
+ public:
+  // It needs CAP_BPF and CAP_PERFMON, or CAP_SYS_ADMIN, and a kernel with BTF. `unreachable` means
+  // that a later call may succeed.
+  static Result<const ReferenceCounter*> get();
+
+  // The references besides those of the file and its mappings: none for a hole. Nothing is known of
+  // a page that is being moved. A part of a huge page never has none.
+  std::optional<int> others(const Fd& memory, PageNo page) const;
+
+ private:
+  explicit ReferenceCounter(Fd program) : program_(std::move(program)) {}
+  static Result<ReferenceCounter> load();
+  Result<> try_out() const;
+
+  Fd program_;
+};
+
+}  // namespace tierswap

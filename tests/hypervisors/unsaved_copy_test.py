@@ -1,0 +1,83 @@
+"""A target that cannot save a swap disk's copy refuses it, so that the guest stays at its source."""
+
+import fcntl
+import json
+import unittest
+from collections.abc import Callable
+
+from tests.harness.bare_guests import MIB, RESUMING, BareGuestTest, in_background
+from tests.harness.idle_qemu import QEMU, IdleQemu
+from tests.harness.known_bugs import known_bug
+from tests.harness.nbd_client import PAGE, NbdClient
+from tests.harness.processes import wait_until
+
+
+class UnsavedCopy(BareGuestTest):
+    def setUp(self) -> None:
+        """Takes libvirt's steps, until the mirror is ready."""
+        self.start_cluster(hosts=1)
+        self.restart_host(write_timeout_s=5)
+        disk = {"driver": "nbd", "node-name": "swap", "server": {"type": "unix", "path": "/elsewhere"},
+                "export": f"tierswap=swap,size={4 * MIB},quota={4 * MIB}", "discard": "unmap"}
+        self.target = self.boot("web", "-blockdev", json.dumps(disk), *RESUMING)
+        self.export = str(self.cluster.scratch / "disks")
+        self.target.monitor("nbd-server-start", addr={"type": "unix", "data": {"path": self.export}})
+        self.target.monitor("block-export-add", type="nbd", id="copy", name="", writable=True, **{"node-name": "swap"})
+        self.source = self.enterContext(IdleQemu(self.cluster, [
+            QEMU, "-m", "64,slots=2,maxmem=1G", "-blockdev", f"null-co,node-name=swap,size={4 * MIB},read-zeroes=on",
+            "-blockdev", f"nbd,node-name=copy,server.type=unix,server.path={self.export},discard=unmap"]))
+        self.source.monitor("blockdev-mirror", device="swap", target="copy", sync="full",
+                            **{"job-id": "move", "copy-mode": "write-blocking", "filter-node-name": "top", "auto-dismiss": False})
+        wait_until(lambda: self.job()["status"] == "ready", lambda: str(self.job()))
+
+    def job(self) -> dict[str, str]:
+        return dict(self.source.monitor("query-jobs")[0])
+
+    def cut_target_off(self) -> list[str]:
+        away = [name for name in self.cluster.nodes if not name.startswith("host/")]
+        self.cluster.kill(*away)
+        return away
+
+    def test_the_copy_fails_and_does_not_wait(self) -> None:
+        def has_failed_after_a_write() -> bool:
+            self.source.monitor("human-monitor-command", **{"command-line": 'qemu-io top "write -q -P 7 0 4k"'})
+            return "error" in self.job()
+
+        self.cut_target_off()
+        failing = in_background(lambda: wait_until(has_failed_after_a_write, "the copy to fail"))
+        wait_until(failing.done, "the copy to fail")
+        failing.result()
+
+    def test_once_the_guest_has_arrived_its_writes_wait(self) -> None:
+        self.check_writes_wait(after_arrival=lambda: None)
+
+    @known_bug("N2244", "its write is refused")
+    def test_also_if_another_process_locks_its_guard(self) -> None:
+        def lock_guard() -> None:
+            guard = next(self.cluster.dir.glob("run/host0/*.nbd.qcow2"))
+            fcntl.flock(self.enterContext(guard.open()), fcntl.LOCK_SH)
+
+        self.check_writes_wait(after_arrival=lock_guard)
+
+    def check_writes_wait(self, after_arrival: Callable[[], None]) -> None:
+        tool = self.enterContext(NbdClient(self.cluster.add_vm("plain")))
+        self.source.monitor("block-job-cancel", device="move")
+        wait_until(lambda: self.job()["status"] == "concluded", "the copy to end")
+        stream = f"unix:{self.cluster.scratch}/stream"
+        self.target.monitor("migrate-incoming", uri=stream)
+        self.source.monitor("migrate", uri=stream)
+        wait_until(lambda: self.target.monitor("query-status")["status"] != "inmigrate", "the guest to arrive")
+        self.target.monitor("cont")
+        after_arrival()
+        guest = self.enterContext(NbdClient(f"nbd+unix:///?socket={self.export}"))
+        away = self.cut_target_off()
+        wait_until(lambda: tool.write(0, b"a" * PAGE), "the host to refuse writes")
+        written = in_background(lambda: guest.write(0, b"b" * PAGE))
+        for _ in range(2):
+            self.assertNotEqual(tool.write(0, b"a" * PAGE), 0)
+        self.cluster.restart(*away)
+        self.assertEqual(written.result(), 0, "its write is refused")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -26,15 +26,10 @@ bool is_omitted(const FoundRecord& record, const std::multimap<SegmentKey, Omiss
   });
 }
 
-// A location does not name its segment, and another may have the same page at the same offset.
-bool is_in_use(const FoundRecord& record, Host& host, const std::map<FoundRecord, uint32_t>& all) {
+bool is_in_use(const FoundRecord& record, Host& host) {
   const PageLocation place = host.shard().location_of(record.vm, record.page);
-  const auto is_namesake = [&](const auto& it) {
-    return it.first != record && it.first.vm == record.vm && it.first.page == record.page &&
-           it.first.offset == record.offset;
-  };
   return place.in_pool() && place.offset() == record.offset &&
-         std::ranges::none_of(all, is_namesake);
+         host.shard().name_of(place.segment()) == record.segment.name;
 }
 
 }  // namespace
@@ -101,7 +96,7 @@ std::string HarmLedger::confirm_repair() {
       Host& host = *std::ranges::find(hosts_, record.segment.owner,
                                       [](Host& it) { return it.options().owner; });
       if (!host.serving()) unrepaired.try_emplace(record);  // It is judged at the next call.
-      if (!host.serving() || !is_in_use(record, host, copies.intact)) continue;
+      if (!host.serving() || !is_in_use(record, host)) continue;
     }
     // A third copy that has missed a refill still has the dead records that the refill replaced.
     const std::vector<Serial>& generations = copies.of_segment.at(record.segment);

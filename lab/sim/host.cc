@@ -38,6 +38,7 @@ ShardOptions Host::options_for_this_start() const {
   options.host_machine = {runs_on_clones ? MachineId{1} : machine_id(),
                           is_moving_ || move_may_be_forgotten,
                           BootId{std::to_underlying(machine_id()) << 32 | kernel_boots}};
+  if (!runs_on_clones) options.hardware = HardwareId{std::to_underlying(machine_id())};
   if (runs_with_wrong_secret_) options.secret[0] ^= 1;
   return options;
 }

@@ -42,6 +42,9 @@
 #ifndef CUT_SHORT
 #define CUT_SHORT 0  /* Whether a start may end after its first commit. */
 #endif
+#ifndef RECENT_COPY
+#define RECENT_COPY 0  /* Whether etcd's old disks have the last set that the first daemon numbered. */
+#endif
 #ifndef WATCHED
 #define WATCHED 0  /* Whether the last node sees each root, as by rule 14. */
 #endif
@@ -122,6 +125,8 @@
 #define START_HEARS_EVERY_NODE 44
 #define START_READS_AGAIN_AFTER_A_DRAIN 45
 #define ORDER_BESIDE_A_LOST_MAJORITY 46
+#define ORDER_FOR_A_FORGOTTEN_SET 47
+#define BEQUEST_SHOWS_A_LATER_FENCE 48
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -140,6 +145,7 @@
 /* -DTRY=NAME shortens a wait in a way that was rejected. */
 #define ALL_NODES_BUT_ONE 1
 #define ONLY_THE_ROOTS_SET 2
+#define NO_ROLL_CALL_UNDER_A_LEASE 3
 #ifndef TRY
 #define TRY 0
 #endif
@@ -191,7 +197,7 @@ Head heads[NODES + 1]; byte catalogs[NODES + 1]; byte fences[NODES + 1];
 byte listing;  /* The nodes whose catalogs list the slot. */
 byte rebooted, emptied, left, drained;
 #if DRAINS
-Head handed[NODES]; byte handed_by[NODES];
+Head handed[NODES]; byte handed_by[NODES]; byte had_later_fence;
 #define FORGET_HANDED(n) CLEAR_HEAD(handed[n]); handed_by[n] = 0
 #else
 #define FORGET_HANDED(n) skip
@@ -238,6 +244,15 @@ hidden byte i; hidden byte is_old; hidden byte kept; hidden byte is_kept_later;
 #define ACCEPTING (ACCEPTS(0) | ACCEPTS(1) << 1 | ACCEPTS(2) << 2 | ACCEPTS(3) << 3 | ACCEPTS(4) << 4)
 #define ENDS_ROLL_CALL(set) (COUNTED(set, ACCEPTING & ~(me.boots ^ rebooted)) >= \
   (IS_POOL_OF_TWO(set) -> 1 : NEEDED(set)))
+#if DRAINS
+#define HEIR_OF(n) (ACCEPTS(n) && handed[n % NODES].number < FIRST(me.epoch + 1) -> handed_by[n % NODES] : 0)
+#define BEQUEATHED ((HEIR_OF(0) | HEIR_OF(1) | HEIR_OF(2) | HEIR_OF(3) | HEIR_OF(4)) & ~had_later_fence)
+#else
+#define BEQUEATHED 0
+#endif
+/* Without a pool, each run numbers its empty set anew, and its disk notes that. */
+#define MISSES_ITS_SET (NODES == 0 && HAS(ORDER_FOR_A_FORGOTTEN_SET) && \
+  disk.head.number >= FIRST(1 + RECENT_COPY))
 /* The last daemon needs no record, since nobody would read it. */
 #define IS_LAST (me.epoch > STARTS && !(RIVALS && ERA) && ERA != 4)
 #define AWAITS_ANNOUNCEMENT (ERA == 4 && has_gone_back && !era)
@@ -336,7 +351,7 @@ inline forget_late_swap() {
 
 inline write_root() {
   only_etcd_knew = only_etcd_knew ||
-    (ERA == 2 && !(IS_MAJORITY(me.has_head) && SIZE(me.has_catalog) >= 2)) ||
+    (ERA == 2 && NODES > 0 && !(IS_MAJORITY(me.has_head) && SIZE(me.has_catalog) >= 2)) ||
     (ERA == 3 && SIZE(me.has_catalog) < 2 && !WATCHED);
 #if WATCHED
   COPY_HEAD(heads[NODES - 1], disk.head);
@@ -466,6 +481,7 @@ inline judge(is_cut_short) {
     (disk.head.change < me.top.change || (disk.is_recovered && HAS(RETURNING_RECOVERED_DISK_IS_OLD)));
   if
   :: ((ERA == 1 || ERA == 4) && IS_NEW_ERA && HAS(ORDER_AFTER_A_RESTORE)) ||
+     (IS_NEW_ERA && MISSES_ITS_SET) ||
      ((ERA == 3 || IS_NEW_ERA) && is_old && UNSURE >= 2 && HAS(ORDER_FOR_AN_UNSURE_PAIR)) ||
      ((ERA == 3 || IS_NEW_ERA) && !is_old && LOST_HEADS >= 2 && HAS(ORDER_AFTER_A_LOST_PAIR)) ||
      (!is_old && HAS_LOST_A_MAJORITY && HAS(ORDER_AFTER_A_LOST_MAJORITY)) ||
@@ -520,10 +536,10 @@ inline judge(is_cut_short) {
   fi; skip
 }
 
-/* Only to save states: once no start is left to read them, the records do not matter. */
+/* Only to save states: once no start or roll call is left to read them, the records do not matter. */
 inline forget_records() {
   if
-  :: starts == STARTS && daemons[0].phase != reading && daemons[1].phase != reading ->
+  :: starts == STARTS && daemons[0].phase != reading && daemons[1].phase != reading && !(DRAINS && RIVALS) ->
      for (i : 0 .. NODES) { CLEAR_HEAD(heads[i]); catalogs[i] = 0 }
      listing = 0; CLEAR_HEAD(root_head); CLEAR_SET(root_set); root_dropped = 0;
      CLEAR_DISK(copy); forget_late_swap(); may_be_lost = 0
@@ -586,10 +602,12 @@ end:
   /* Unless the announcement is late, the other rules must hold without this one. */
   STEP(IS_RECORDING && me.era != era && OBEYS(START_STAYS_IN_ITS_ERA, ERA != 4 || me.phase == serving) &&
        ((ENDS_ROLL_CALL(me.set) && (!IN_DOUBT || ENDS_ROLL_CALL(me.proposed))) ||
-       (NODES > 0 && (ACCEPTING | left) == ALL && SIZE(me.set.nodes & (left | (me.set.disks ^ emptied))) < 2)),
+       (NODES > 0 && (ACCEPTING | left) == ALL && SIZE(me.set.nodes & (left & ~BEQUEATHED | (me.set.disks ^ emptied))) < 2)),
        me.era = era)
   STEP(me.phase == serving && !HAS(ROLL_CALL_NAMES_THE_BOOT) &&
        SIZE(me.set.nodes & ACCEPTING & ~emptied) >= QUORUM(me.set), me.era = era)
+  STEP(me.phase == serving && NODES == 0 && ERA == 2 && (me.has_lease || !MISSES_ITS_SET), me.era = era)
+  STEP(me.phase == serving && TRY == NO_ROLL_CALL_UNDER_A_LEASE && me.has_lease, me.era = era)
   STEP(me.phase == serving && RESTARTS, restart())
 
   STEP(MAY_START && disk.head.number != 0 && !ONLY_EMPTY_DISKS, take_epoch())
@@ -640,6 +658,7 @@ inline hand_over(from, to) {
 
 inline drain(n, one, another) {
   left = left | ONE(n); drained = drained | ONE(n);
+  had_later_fence = had_later_fence | (FIRST(fences[n]) > heads[n].number && HAS(BEQUEST_SHOWS_A_LATER_FENCE)) << n;
   if
   :: HAS(START_READS_AGAIN_AFTER_A_DRAIN) -> daemons[0].heard = 0; daemons[1].heard = 0
   :: else

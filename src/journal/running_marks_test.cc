@@ -17,6 +17,16 @@ struct WatchedNode : JournalNode {
       commit();
     }
   }
+  std::vector<uint64_t> marks() {
+    change(2);
+    std::vector<uint64_t> offsets;
+    for (uint64_t at = 0; at < computer.disk.size(); at += kBlockSize) {
+      if (world.run(computer.disk.read(at, kBlockSize))->starts_with("tierswap has started here"))
+        offsets.push_back(at);
+    }
+    EXPECT_FALSE(offsets.empty());
+    return offsets;
+  }
   bool is_whole() { return world.run(journal->check_disk()).has_value(); }
 };
 
@@ -63,6 +73,47 @@ TEST(RunningMarks, TakeNeitherAMisreadNorAPauseForALoss) {
   node.change(3);
   node.world.run_for(2 * tuning::kDiskWatchTime);
   node.change(3);
+  EXPECT_TRUE(node.is_whole());
+  node.change(3);
+  EXPECT_TRUE(node.is_whole());
+}
+
+TEST(RunningMarks, TakeNoBadBlockForALoss) {
+  for (const uint64_t mark : WatchedNode().marks()) {
+    for (const Duration pause : {Duration{}, 2 * tuning::kDiskWatchTime}) {
+      WatchedNode node;
+      node.change(3);
+      node.world.run_for(pause);
+      node.computer.disk.spoil(mark, kBlockSize, sim::Damage::garbage);
+      EXPECT_TRUE(node.is_whole());
+      node.change(3);
+      EXPECT_TRUE(node.is_whole()) << "the mark at " << mark;
+    }
+  }
+}
+
+TEST(RunningMarks, ShowACopyBesideAMarkThatCannotBeRead) {
+  for (const uint64_t mark : WatchedNode().marks()) {
+    WatchedNode node;
+    node.change(3);
+    node.computer.disk.make_unreadable(mark);
+    node.change(3);
+    const sim::Image earlier = node.computer.disk.durable();
+    node.change(3);
+    node.computer.disk.restore(earlier);
+    node.computer.disk.make_unreadable(mark);
+    node.change(3);
+    EXPECT_FALSE(node.is_whole()) << "the mark at " << mark;
+  }
+}
+
+TEST(RunningMarks, VouchForNothingWhileNoneCanBeRead) {
+  WatchedNode node;
+  node.change(3);
+  for (const uint64_t mark : node.marks()) node.computer.disk.make_unreadable(mark);
+  node.change(3);
+  EXPECT_FALSE(node.is_whole());
+  node.world.run_for(tuning::kDiskWatchTime);
   EXPECT_TRUE(node.is_whole());
   node.change(3);
   EXPECT_TRUE(node.is_whole());

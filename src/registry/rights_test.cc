@@ -59,5 +59,11 @@ TEST(Rights, AVmsRecordIsItsHosts) {
   EXPECT_FALSE(may_swap("host/2", "vms/a", of_host_1, of_host_2));
 }
 
+TEST(Rights, AHostMayMendTheNameInItsOwnVmsRecord) {
+  const std::string damaged = R"({"name":"c","owner":1})";
+  EXPECT_TRUE(may_swap("host/1", "vms/a", damaged, R"({"name":"a","owner":1})"));
+  EXPECT_FALSE(may_swap("host/2", "vms/a", damaged, R"({"name":"a","owner":2})"));
+}
+
 }  // namespace
 }  // namespace tierswap

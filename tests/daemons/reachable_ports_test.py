@@ -11,7 +11,6 @@ from pathlib import Path
 
 from tests.harness.bare_guests import finishes
 from tests.harness.cluster import Cluster
-from tests.harness.known_bugs import known_bug
 from tests.harness.processes import PATIENCE_S, TIERSWAP, run, tierswap, wait_until
 
 ADDRESS = "192.0.2.1"  # The machine's own, in a network namespace.
@@ -25,7 +24,6 @@ class ReachablePorts(unittest.TestCase):
             self.enterContext(socket.create_connection(address.split(":"), PATIENCE_S))
         self.assertTrue(finishes(lambda: urllib.request.urlopen(f"http://{address}/metrics").close(), 10), "silent callers keep a scrape waiting")
 
-    @known_bug("Z35", "it listens only on loopback")
     def test_a_name_that_is_loopback_on_its_own_machine(self) -> None:
         """Debian's installer writes such a line into /etc/hosts."""
         if os.geteuid() or run("unshare", "--mount", "--net", "true", check=False).returncode:

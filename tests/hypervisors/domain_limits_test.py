@@ -4,7 +4,6 @@ import unittest
 
 from tests.harness.bare_guests import BRIEF_S, MIB, RESUMING, UUID, BareGuestTest, Domain, dimm, finishes
 from tests.harness.idle_qemu import QEMU
-from tests.harness.known_bugs import known_bug
 from tests.harness.processes import wait_until
 
 VARIABLES = {"RESIDENT": "48MiB", "MIN": "48MiB", "MAX": "56MiB", "WEIGHT": "5"}
@@ -43,14 +42,12 @@ class LimitsAtAStart(LimitsTest):
         self.cluster.restart("etcd/0")
         wait_until(lambda: self.limits("web")["swap_rate_bytes"] == 20 * MIB, "the rate to be set once etcd is back")
 
-    @known_bug("Z21", "the limits of web to be")
     def test_a_minimum_that_does_not_fit_is_not_dropped(self) -> None:
         self.cap_memory(72)
         self.boot("first", host=0, **VARIABLES)
         wait_until(lambda: NAMED.items() <= self.limits("first@0").items(), "the first guest's minimum")
         self.expect_limits_or_refusal("DRAM")
 
-    @known_bug("Z22", "the limits of web to be")
     def test_they_hold_without_etcd(self) -> None:
         self.cluster.kill("etcd/0")
         self.expect_limits_or_refusal("etcd")
@@ -60,7 +57,6 @@ class LimitsAtAStart(LimitsTest):
         self.boot("web", SWAP_RATE="0")
         self.expect_limits("web", {"swap_rate_bytes": 0})
 
-    @known_bug("Z24", "the limits of web to be")
     def test_a_removed_vm_leaves_none_to_its_namesake(self) -> None:
         first = self.run_guest("web", 64, 48)
         self.assertEqual(first.failure(), "")
@@ -76,7 +72,6 @@ class LimitsAtAStart(LimitsTest):
 class LimitsThatFollow(LimitsTest):
     hosts = 2
 
-    @known_bug("Z23", "the limits of renamed@1 to be")
     def test_through_a_migration_under_a_new_name(self) -> None:
         self.boot("web", *UUID)
         self.cluster.command("vm", "set", "web@0", "--resident", "56MiB", "--min", "48MiB", "--weight", 4, "--swap-rate", "300MiB")
@@ -96,7 +91,6 @@ class LimitsOfADimm(LimitsTest):
     def total_mib(self, limit: str) -> int:
         return round(sum(vm[limit] for vm in self.cluster.served_vms()) / MIB)
 
-    @known_bug("Z19", "the refused DIMM to give its quota back")
     def test_a_refused_one_keeps_no_quota(self) -> None:
         self.cap_memory(64)
         domain = self.boot("web")
@@ -104,14 +98,12 @@ class LimitsOfADimm(LimitsTest):
         self.assertFalse(domain.plug_dimm(128))
         wait_until(lambda: self.total_mib("quota_bytes") == before, "the refused DIMM to give its quota back", BRIEF_S / 2)
 
-    @known_bug("Z28", "the DIMM's entitlement is out of proportion")
     def test_they_are_in_proportion_to_the_ram_and_not_the_vm(self) -> None:
         self.cluster.add_vm("web", size="256MiB", quota="64MiB")
         domain = self.enterContext(Domain(self.cluster, [*self.launcher("web", 40), QEMU, "-m", "64,slots=2,maxmem=256M"]))
         self.assertTrue(domain.plug_dimm(32))
         self.assertEqual(self.total_mib("resident_limit_bytes"), 40 + 20, "the DIMM's entitlement is out of proportion")
 
-    @known_bug("Z29", "the restore has changed the entitlement")
     def test_they_last_through_a_restore(self) -> None:
         domain = self.boot("web", *UUID)
         self.assertTrue(domain.plug_dimm(64))

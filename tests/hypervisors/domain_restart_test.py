@@ -5,7 +5,6 @@ import time
 import unittest
 
 from tests.harness.bare_guests import RESUMING, UUID, BareGuestTest, Domain, dimm
-from tests.harness.known_bugs import known_bug
 from tests.harness.processes import wait_until
 
 RETURN_TIME_S = 30  # For this long after its end, a domain may restart on a draining host.
@@ -23,7 +22,6 @@ class DomainRestart(BareGuestTest):
         failure = self.launch(name, *RESUMING, *options).failure()
         self.assertFalse(failure, f"it cannot resume: {' '.join(failure.split())}")
 
-    @known_bug("Z2", "it cannot resume: .*does not fit VM web")
     def test_with_a_dimm_and_a_vm_of_its_own(self) -> None:
         self.cluster.add_vm("web", size="64MiB")
         domain = self.boot("web", *UUID)
@@ -31,7 +29,6 @@ class DomainRestart(BareGuestTest):
         self.end(domain)
         self.assert_resumes("web", *UUID, *dimm(32))
 
-    @known_bug("Z3", "it cannot resume: .*web needs at least")
     def test_with_a_dimm_under_a_low_cap(self) -> None:
         domain = self.boot("web", *UUID)
         self.assertTrue(domain.plug_dimm(32))
@@ -39,7 +36,6 @@ class DomainRestart(BareGuestTest):
         self.end(domain)
         self.assert_resumes("web", *UUID, *dimm(32))
 
-    @known_bug("Z5", "it cannot resume: .*is draining")
     def test_unpaged_on_a_draining_host(self) -> None:
         domain = self.boot("web", *UUID)
         self.cluster.command("vm", "unpage", "web@0")

@@ -7,7 +7,6 @@ from concurrent.futures import FIRST_COMPLETED, wait
 from contextlib import closing
 
 from tests.harness.bare_guests import MIB, BareGuestTest, in_background
-from tests.harness.known_bugs import known_bug
 from tests.harness.processes import wait_until
 from tests.vms.api_test import connect, exchange
 
@@ -19,7 +18,6 @@ class PendingRate(BareGuestTest):
         with closing(connect(self.cluster, "host/0", self.cluster.dir / "keys/scheduler")) as api:
             return bool(exchange(api, "PATCH", "/v1/vms/web", {"swap_rate_bytes": 5 * MIB})[0] == 200)
 
-    @known_bug("N1956", "a confirmed change was undone", is_race=True)
     def test_a_schedulers_rate_stands(self) -> None:
         """The second request is under way when etcd continues, unless the machine is so busy that it times out too."""
         self.start_cluster()

@@ -7,7 +7,6 @@ from collections.abc import Callable
 
 from tests.harness.bare_guests import MIB, RESUMING, BareGuest, BareGuestTest, in_background
 from tests.harness.idle_qemu import QEMU
-from tests.harness.known_bugs import known_bug
 from tests.harness.memory_guest import PAGE
 from tests.harness.migration_relay import Relay
 from tests.harness.processes import wait_until
@@ -74,7 +73,6 @@ class RestartedTarget(BareGuestTest):
 
         self.expect_pages_or_failure(lose_and_restart)
 
-    @known_bug("N1954", "has lost writes")
     def test_one_bad_byte_in_a_start_mark_is_no_loss(self) -> None:
         first = self.migrate("first")
         assert first

@@ -6,7 +6,6 @@ import unittest
 from concurrent.futures import wait
 
 from tests.harness.bare_guests import BRIEF_S, MIB, BareGuestTest, in_background
-from tests.harness.known_bugs import known_bug
 from tests.harness.processes import PATIENCE_S, wait_until
 
 POOL = "pool/0", "pool/1", "pool/2"
@@ -38,7 +37,6 @@ class UnpageOutcome(BareGuestTest):
         wait_until(lambda: self.shows("WAITING_FOR_POOL"), "the NVM to fill")
         self.assertFalse(self.unpage())
 
-    @known_bug("Z32", "the guest to be unpaged, or to have its limits back")
     def test_a_failure_leaves_the_limits_as_they_were(self) -> None:
         self.start_cluster(pool_nodes=len(POOL), host_nvm="8MiB")
         guest = self.add_full_guest("web", 16, 4)
@@ -51,7 +49,6 @@ class UnpageOutcome(BareGuestTest):
         self.cluster.wait_healthy()
         wait_until(lambda: not self.cluster.vm("web")["in_use"] or self.limits("web") == before, "the guest to be unpaged, or to have its limits back", BRIEF_S)
 
-    @known_bug("Z34", "it is said to be paged, and is not")
     def test_the_verdict_on_a_stopped_guest_is_true(self) -> None:
         """The command may also wait until the guest runs again."""
         self.start_cluster()

@@ -30,11 +30,24 @@ def initrd_with(program, scratch):
 
 
 class OldKernel(unittest.TestCase):
-    def test_paging_and_tracking_are_right(self):
+    def boot(self) -> LinuxGuest:
         make_guest()
         scratch = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        guest = self.enterContext(LinuxGuest(scratch, 512, ["-initrd", initrd_with(UNIT_TESTS, scratch)]))
+        guest: LinuxGuest = self.enterContext(LinuxGuest(scratch, 512, ["-initrd", initrd_with(UNIT_TESTS, scratch)]))
         guest.expect("Linux 6.1.")
+        return guest
+
+    def test_a_process_in_a_frozen_cgroup_counts_as_stopped(self) -> None:
+        guest = self.boot()
+        ask = "/unit_tests --gtest_also_run_disabled_tests --gtest_filter='StoppedGuestTest.*' | grep"
+        guest.shell("mount -t cgroup2 none /sys/fs/cgroup && cd /sys/fs/cgroup && mkdir -p domain/emulator")
+        guest.shell("sleep 9999 & export PROCESS=$!; echo $PROCESS >domain/emulator/cgroup.procs")
+        guest.shell(f"{ask} '1 FAILED'")
+        guest.shell("echo 1 >domain/cgroup.freeze && until grep -q 'frozen 1' domain/emulator/cgroup.events; do sleep 1; done")
+        guest.shell(f"{ask} 'PASSED.* 1 test'")
+
+    def test_paging_and_tracking_are_right(self):
+        guest = self.boot()
         for shard in range(SHARDS):
             guest.shell(f"export GTEST_TOTAL_SHARDS={SHARDS} GTEST_SHARD_INDEX={shard}")
             guest.shell(f"/unit_tests --gtest_brief=1 --gtest_filter='{SUITES}' >log 2>&1; status=$?; tail -40 log; [ $status = 0 ]")

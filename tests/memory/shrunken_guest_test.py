@@ -4,7 +4,6 @@ import os
 import unittest
 
 from tests.harness.bare_guests import MIB, BareGuest, BareGuestTest, finishes
-from tests.harness.known_bugs import known_bug
 from tests.harness.processes import wait_until
 
 
@@ -24,7 +23,6 @@ class ShrunkenGuest(BareGuestTest):
         self.assertEqual(new.failure(), "")
         self.assertTrue(finishes(lambda: new.write(os.urandom(MIB))), "it was admitted, and gets no memory")
 
-    @known_bug("N1957", "it was admitted, and gets no memory")
     def test_a_guest_that_restarts_under_a_lower_cap_gets_memory_or_is_refused(self) -> None:
         self.start_cluster(host_nvm="128MiB")
         job = self.add_full_guest("job", 8, 8)

@@ -5,7 +5,6 @@ import random
 import unittest
 
 from tests.harness.bare_guests import BRIEF_S, MIB, BareGuest, BareGuestTest, finishes
-from tests.harness.known_bugs import known_bug
 from tests.harness.processes import wait_until
 
 
@@ -40,7 +39,6 @@ class StoppedGuest(BareGuestTest):
         else:
             self.assertTrue(finishes(lambda: new.write(os.urandom(MIB // 2))), "it was admitted, and gets no memory")
 
-    @known_bug("Y8", "the lender to get its memory back")
     def test_a_lender_gets_its_memory_back_on_a_full_host(self) -> None:
         self.cap_memory(14)
         self.test_a_lender_gets_its_memory_back()

@@ -6,7 +6,6 @@ import unittest
 from pathlib import Path
 
 from tests.harness.cluster import Cluster
-from tests.harness.known_bugs import known_bug
 
 
 def is_reserved(config: Path) -> bool:
@@ -16,7 +15,6 @@ def is_reserved(config: Path) -> bool:
 
 
 class AddedNode(unittest.TestCase):
-    @known_bug("added ports", "its port is free")
     def test_its_port_is_reserved_like_those_of_the_first_nodes(self) -> None:
         cluster = self.enterContext(Cluster(etcd_nodes=1))
         self.assertTrue(is_reserved(cluster.config("host/0")))

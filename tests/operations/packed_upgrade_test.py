@@ -5,7 +5,6 @@ import random
 import time
 
 from tests.harness.cluster import Cluster
-from tests.harness.known_bugs import known_bug
 from tests.harness.memory_guest import PAGE
 from tests.harness.nbd_client import TRIM, WRITE, NbdClient
 from tests.harness.processes import wait_until
@@ -18,7 +17,6 @@ class PackedCopies(last_release_test.UpgradeTest):
     def single_copy_bytes(self) -> int:
         return int(self.cluster.status()["pool"]["single_copy_bytes"])
 
-    @known_bug("N1983", "pages have no second copy", is_race=True)
     def test_a_pool_node_that_is_not_upgraded_takes_them(self) -> None:
         """The kill races with the host's releases, and the growth with the packing."""
         self.cluster = self.enterContext(Cluster(program=self.earlier, hosts=1, etcd_nodes=1, pool_nodes=3,

@@ -116,6 +116,22 @@ class SecondFolder(unittest.TestCase):
         self.cluster.restart("etcd/0")
         self.cluster.wait_healthy()
 
+    def test_one_whose_revocation_etcd_has_forgotten_starts_once_that_is_published(self) -> None:
+        self.cluster.kill("pool/1")
+        earlier = self.cluster.snapshot("etcd/0")
+        self.cluster.command("keys", "revoke", "pool/1", "--force", check=False)
+        self.cluster.kill("etcd/0")
+        self.cluster.roll_back("etcd/0", earlier)
+        self.cluster.config("pool/1").with_name("ca.crl").unlink()
+        for name in "etcd/0", "pool/1":
+            self.cluster.forget_uptime(name)
+        self.cluster.restart("etcd/0")
+        refused = tierswap("pool-node", "--config", self.cluster.config("pool/1"), check=False)
+        self.assertIn("with ca.crl", refused.stderr)
+        self.cluster.command("keys", "publish", check=False)  # It fails to reach pool/1.
+        self.cluster.restart("pool/1")
+        self.cluster.wait_healthy()
+
 
 class NewFolder(unittest.TestCase):
     def setUp(self):

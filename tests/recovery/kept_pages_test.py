@@ -39,7 +39,7 @@ class KeptPages(unittest.TestCase):
         self.old = self.cluster.snapshot(HOST)
         self.save(2)
 
-    def save(self, version: int, first: int = 0) -> None:
+    def save(self, version: int, first: int = 0, used: int = CHANGED) -> None:
         for page in range(first, CHANGED):
             self.guest.write(page, contents(page, version))
 
@@ -50,7 +50,7 @@ class KeptPages(unittest.TestCase):
             return self.guest.resident_pages() == 0
 
         wait_until(push_out, "the guest to swap its pages out")
-        wait_until(lambda: self.cluster.vm("web")["used_bytes"] == CHANGED * PAGE, "its other pages to be freed")
+        wait_until(lambda: self.cluster.vm("web")["used_bytes"] == used * PAGE, "its other pages to be freed")
 
     def push_to_the_pool(self) -> None:
         def push() -> bool:
@@ -108,7 +108,6 @@ class KeptPages(unittest.TestCase):
             self.push_to_the_pool()
         self.expect_version(2)
 
-    @known_bug("N1971", "the copy that is left is not the one that the guest saved")
     def test_also_if_another_run_of_the_daemon_has_saved_them(self) -> None:
         self.cluster.crash(HOST)
         self.save(3)  # An unchanged page would keep its version.
@@ -126,7 +125,6 @@ class KeptPages(unittest.TestCase):
             self.assertEqual(disk.ask(READ, 0, PAGE), 0, "the swap disk's page is lost")
             self.assertTrue(disk.receive(PAGE) == contents(0, 3), "a page reads wrong")
 
-    @known_bug("N1973", "no copy of it is left")
     def test_damaged_pool_pages_cost_no_local_page(self) -> None:
         cluster, damaged = self.cluster, 8
         records = cluster.snapshot(HOST)
@@ -141,7 +139,55 @@ class KeptPages(unittest.TestCase):
         cluster.served_vms()
         self.expect_version(3, first=damaged)
 
-    @known_bug("N1974", "no copy of it is left")
+    @known_bug("N2221", "the intact copies are given up")
+    def test_damaged_pool_copies_displace_no_local_one(self) -> None:
+        cluster = self.cluster
+        old = cluster.snapshot(HOST)
+        self.push_to_the_pool()
+        cluster.kill(HOST)
+        self.damage_pool_copies(old)
+        cluster.roll_back(HOST, old)
+        cluster.restart(HOST)
+        cluster.served_vms()
+        self.assertEqual(cluster.vm("web")["local_bytes"], CHANGED * PAGE, "the intact copies are given up")
+
+    def test_damage_to_the_first_later_pool_pages_needs_no_order(self) -> None:
+        cluster, damaged = self.cluster, CHANGED - 1
+        self.guest.free(0, damaged - 6)
+        self.guest.free(damaged, 1)
+        wait_until(lambda: cluster.vm("web")["used_bytes"] == 6 * PAGE, "most pages to be freed")
+        records = cluster.snapshot(HOST)
+        self.save(3, first=damaged, used=7)
+        self.push_to_the_pool()
+        cluster.kill(HOST)
+        self.damage_pool_copies(records)
+        cluster.roll_back(HOST, self.old)
+        cluster.restart(HOST)
+
+        def serves() -> bool:
+            status = cluster.status()
+            self.assertNotIn("discard-pages", str(status["problems"]))
+            return bool(status["vms"])
+
+        wait_until(serves, "the recovery to end")
+        self.expect_version(3, first=damaged)
+
+    def test_later_pool_pages_that_are_all_damaged_need_an_order(self) -> None:
+        """Nothing shows whose they are, so the host asks."""
+        cluster, changed = self.cluster, 8
+        self.guest.free(0, CHANGED - changed)
+        wait_until(lambda: cluster.vm("web")["used_bytes"] == changed * PAGE, "most pages to be freed")
+        records = cluster.snapshot(HOST)
+        self.push_to_the_pool()
+        cluster.kill(HOST)
+        self.damage_pool_copies(records)
+        cluster.roll_back(HOST, self.old)
+        cluster.restart(HOST)
+        wait_until(lambda: "damaged segments of VM web" in cluster.command("status", check=False).stdout, "the recovery to ask")
+        cluster.command("host", "discard-pages", 0, "--force")
+        cluster.served_vms()
+        wait_until(lambda: cluster.vm("web")["pool_bytes"] == 0, "the damaged pages to go")
+
     def test_a_lower_quota_costs_no_page_that_the_guest_needs(self) -> None:
         cluster, quota = self.cluster, (PAGES - RESIDENT // 2) * PAGE
         for page in range(CHANGED, PAGES):
@@ -157,6 +203,33 @@ class KeptPages(unittest.TestCase):
         cluster.command("vm", "set", "web", "--quota", quota)
         cluster.crash(HOST, lambda name: cluster.roll_back(name, old))
         self.expect_version(2)
+
+
+class FullOldDisk(unittest.TestCase):
+    def test_a_larger_nvm_keeps_its_pages_beside_a_far_larger_index(self) -> None:
+        cluster = self.enterContext(Cluster(etcd_nodes=1, sharing="none", host_nvm="8MiB", host_dram="0", pool_node_nvm="256MiB"))
+        pages, later_mib = 2 * PAGES, 160
+        cluster.add_vm("web", size=pages * PAGE)
+        guest = self.enterContext(contextlib.closing(MemoryGuest(cluster.vm("web")["memory_socket"], pages, RESIDENT)))
+        for page in range(pages):
+            guest.write(page, contents(page, 1))
+        old = cluster.snapshot(HOST)
+        guest.free(0, pages)  # Or their pool copies would displace the old disk's.
+        with NbdClient(cluster.add_vm("later", size=later_mib * MIB)) as disk:
+            for at in range(later_mib):
+                self.assertEqual(disk.write(at * MIB, random.randbytes(PAGE // 8).ljust(PAGE) * (MIB // PAGE)), 0)
+        cluster.kill(HOST)
+        cluster.roll_back(HOST, old)
+        cluster.restart(HOST)
+
+        def says(words: str) -> bool:
+            said = cluster.command("status", check=False).stdout
+            self.assertNotIn("cannot keep", cluster.node(HOST).log.read_text())
+            return words in said
+
+        wait_until(lambda: says("with a larger `nvm`"), cluster.logs)
+        cluster.crash(HOST, lambda name: cluster.node(name).configure(nvm="16MiB"))
+        self.assertFalse(says("HOST_RECOVERING"))
 
 
 if __name__ == "__main__":

@@ -34,7 +34,7 @@ class LateRestore(restore_test.RestoreTest):
 
         self.waits_for("an operator: etcd was restored")
         self.order("trust-disk", "stale pages")
-        wait_until(lambda: "HOST_RECOVERING" not in self.problems(), self.problems, LEASE_WAIT_S + PATIENCE_S)
+        wait_until(lambda: not re.search("HOST_RECOVERING|HOST_DOWN", self.problems()), self.problems, LEASE_WAIT_S + PATIENCE_S)
         self.uri = self.cluster.vm("vm")["uri"]
         self.assertEqual(set(self.versions()), {1})
 

@@ -40,7 +40,7 @@ class RestoreTest(host_start_test.HostStart):
 
     def outlast_forgotten_lease(self) -> None:
         """A restored etcd may have forgotten that another machine holds one."""
-        wait_until(lambda: "HOST_RECOVERING" not in str(self.cluster.status()["problems"]), self.cluster.logs)
+        self.cluster.served_vms()
 
 
 class Orders(RestoreTest):

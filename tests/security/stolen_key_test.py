@@ -2,13 +2,16 @@
 
 import base64
 import http.client
+import itertools
 import json
 import os
 import re
+import signal
 import ssl
 import time
 import tomllib
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -177,6 +180,29 @@ class Flood(FloodTest):
         lines[0].auto_open = False
         with self.assertRaises((OSError, http.client.HTTPException)):
             self.create(lines[0], "other", "a")
+
+
+class SlowCount(FloodTest):
+    def create_while_etcd_stalls(self, keys: range) -> list[int]:
+        """The member counts a host's records when such a request arrives, so each count takes about 5 s."""
+        lines = {key: self.connect() for key in keys}
+        for line in lines.values():
+            line.connect()
+        self.cluster.signal("etcd/0", signal.SIGSTOP)
+        with ThreadPoolExecutor(len(keys)) as senders:
+            sent = [senders.submit(self.create, lines[key], f"owned/host/1/{key}", "a" * 10_000) for key in keys]
+            time.sleep(5)
+            self.cluster.signal("etcd/0", signal.SIGCONT)
+        return [request.result()[0] for request in sent]
+
+    def test_it_does_not_keep_a_host_from_its_quota(self) -> None:
+        line = self.connect()
+        for key in range(48):  # No count is due yet.
+            self.create(line, f"owned/host/1/{key}", "a" * 10_000)
+        for key in range(48, 112, 16):  # Beyond the 1 MiB that a member takes uncounted. It serves 16 requests at once.
+            self.create_while_etcd_stalls(range(key, key + 16))
+        later = (range(key, key + 1) for key in itertools.count(112))
+        wait_until(lambda: self.create_while_etcd_stalls(next(later)) == [200], "a further record to be taken")
 
 
 class Backlog(FloodTest):

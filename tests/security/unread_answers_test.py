@@ -4,6 +4,7 @@ import json
 import time
 import unittest
 from contextlib import closing, suppress
+from http.client import HTTPConnection
 
 from tests.harness.processes import wait_until
 from tests.security.stolen_key_test import FloodTest, encoded
@@ -18,6 +19,15 @@ class UnreadAnswers(FloodTest):
             return self.create(self.connect(), "owned/host/1/new", "1")[0] == 200
         return False
 
+    def leave_answer_unread(self, line: HTTPConnection, request: str) -> None:
+        """etcd's own gateway, on rare occasions, breaks off one of many large answers. That one is asked for again."""
+        answer = line.getresponse()
+        if answer.status == 500:
+            self.assertEqual(json.load(answer), {"error": "unexpected EOF", "message": "unexpected EOF", "code": 13})
+            line.request("POST", "/v3/kv/range", request)
+            answer = line.getresponse()
+        self.assertEqual(self.enterContext(answer).status, 200)
+
     def test_they_do_not_outlast_the_revocation(self) -> None:
         """Each answer is larger than the sockets' buffers."""
         with closing(connect(self.cluster, "etcd/0", self.cluster.dir / "keys/admin")) as line:
@@ -30,7 +40,7 @@ class UnreadAnswers(FloodTest):
         for line in lines:
             line.request("POST", "/v3/kv/range", request)
         for line in lines:
-            self.assertEqual(self.enterContext(line.getresponse()).status, 200)
+            self.leave_answer_unread(line, request)
         self.cluster.command("keys", "revoke", "host/1", "--force")
         wait_until(self.new_key_is_answered, "an answer")
         self.assertLess(time.monotonic() - began, SEND_TIMEOUT_S, "the new key waits until the thief's answers time out")

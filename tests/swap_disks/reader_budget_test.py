@@ -6,7 +6,6 @@ import unittest
 
 from tests.harness.bare_guests import MIB, in_background
 from tests.harness.cluster import Cluster
-from tests.harness.known_bugs import known_bug
 from tests.harness.nbd_client import NbdClient
 from tests.harness.processes import wait_until
 
@@ -22,7 +21,6 @@ def warm_up(disk: NbdClient, first: int) -> None:
 
 
 class ReaderBudget(unittest.TestCase):
-    @known_bug("Z26", "the neighbour is slowed for the reader")
     def test_a_reader_does_not_spend_its_neighbours_share(self) -> None:
         cluster = self.enterContext(Cluster(etcd_nodes=1, host_dram=0, pool_node_nvm="256MiB"))
         readers, neighbours = cluster.add_vm("reader", size=SIZE), cluster.add_vm("neighbour")

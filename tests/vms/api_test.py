@@ -92,6 +92,8 @@ class Scheduler(ApiTest):
         self.assertEqual(self.get("/v1/vms/a.b")["name"], "a.b")
 
     def test_the_room_is_what_a_host_admits_and_shrinks_as_others_reserve(self):
+        wait_until(lambda: self.get("/v1/host", host=1)["room_bytes"] > 64 * MIB, "the other host to reach the pool")
+        time.sleep(10)  # That took some room, and the figure may be so old.
         room = wait_until(lambda: (found := self.get("/v1/host")["room_bytes"]) > 64 * MIB and found, "the pool's figures")
         self.assert_error(self.add("large", room * 21 // 20 // PAGE * PAGE), 507, "no_space")
         self.assertEqual(self.add("large", room)[0], 201)

@@ -4,7 +4,6 @@ import signal
 import unittest
 
 from tests.harness.cluster import Cluster
-from tests.harness.known_bugs import known_bug
 from tests.harness.processes import run, wait_until
 
 
@@ -33,7 +32,6 @@ class Namesakes(unittest.TestCase):
 
 
 class SilentNamesake(unittest.TestCase):
-    @known_bug("N995", "^vm show describes the older VM")
     def test_vm_show_does_not_describe_the_older_one_while_etcd_is_down(self):
         cluster = self.enterContext(Cluster(hosts=2, etcd_nodes=1))
         add_unknown_to_the_pool_and_stop_its_host(cluster)

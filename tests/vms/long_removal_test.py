@@ -4,7 +4,6 @@ import subprocess
 import unittest
 
 from tests.harness.cluster import Cluster
-from tests.harness.known_bugs import known_bug
 from tests.harness.nbd_client import PAGE, WRITE, NbdClient
 from tests.harness.processes import TIERSWAP, wait_until
 
@@ -12,7 +11,6 @@ PAGES, SPACING, BATCH = 32768, 2 << 20, 64
 
 
 class LongRemoval(unittest.TestCase):
-    @known_bug("Z20", "vm add fails: .*still busy with earlier changes")
     def test_another_vm_is_added_meanwhile(self) -> None:
         """A sparse disk and slow syncs stand in for a full disk of many times the size."""
         cluster = self.enterContext(Cluster(hosts=1, etcd_nodes=1, host_nvm="256MiB", pool_node_nvm="64MiB"))

@@ -185,6 +185,20 @@ TEST(Departure, APageIsReadFromItsLocalRecordUntilItsCopyIsListed) {
     EXPECT_TRUE(script.world.run(script.vm().space()->swap_in(page, Need::read)));
 }
 
+// The root holds 768 drops.
+TEST(Departure, APageTakesOneDropHoweverOftenItIsOverwritten) {
+  CutDemotion script(true);
+  const std::vector<PageNo> local = script.pages_where(&PageLocation::is_local);
+  const int before = script.drops_in_etcd();
+  const auto departing = std::ranges::find_if(local, [&](PageNo page) {
+    return script.world.run(script.write(page)) && script.drops_in_etcd() > before + 1;
+  });
+  ASSERT_NE(departing, local.end());
+  for (int round = 0; round < 1000; ++round)
+    ASSERT_TRUE(script.world.run(script.write(*departing))) << round;
+  script.lose_disk_and_recover();
+}
+
 TEST(Departure, OneThatWasCancelledHindersNoChangeInALaterOutage) {
   CutDemotion script(true);
   script.world.run_for(5s);

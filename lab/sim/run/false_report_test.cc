@@ -1,5 +1,6 @@
 // What the nodes tell `status` must be true.
-#include "sim/run/test_known_bug.h"
+#include <gtest/gtest.h>
+
 #include "sim/run/test_swap_disks.h"
 
 namespace tierswap::sim {
@@ -19,15 +20,12 @@ TEST(FalseReport, NoCopyStaysSingleBesideOneCutLink) {
 }
 
 TEST(FalseReport, AHostWithoutALeaseSaysSoThoughNoClientWaits) {
-  expect_known_bug("K52", "the host hides that it has no lease", [] {
-    SwapDisks run({});
-    ASSERT_TRUE(run.saves_all(run.add(run.host(0), 16)));
-    run.world.etcd.down = true;
-    for (PoolServer* node : run.cluster.pool()) node->kill();
-    run.world.run_for(60s);
-    EXPECT_TRUE(run.host(0).shard().status().awaits_lease())
-        << "the host hides that it has no lease";
-  });
+  SwapDisks run({});
+  ASSERT_TRUE(run.saves_all(run.add(run.host(0), 16)));
+  run.world.etcd.down = true;
+  for (PoolServer* node : run.cluster.pool()) node->kill();
+  run.world.run_for(60s);
+  EXPECT_TRUE(run.host(0).shard().status().awaits_lease()) << "the host hides that it has no lease";
 }
 
 }  // namespace

@@ -160,7 +160,33 @@ TEST_F(RiskOfADeadNode, IsNotOverstatedJustAfterADrain) {
   host.computer().port.tamper = nullptr;
   const std::string said = refusal_for(dead, false);
   EXPECT_TRUE(said.contains("No host that answered has a page without a copy")) << said;
+  EXPECT_TRUE(said.contains("have just read each copy that has no partner")) << said;
+}
+
+TEST_F(RiskOfADeadNode, IncludesUnnoticedDamageIfANodeDoesNotRead) {
+  node(1).kill();
+  cluster.admin.port.tamper = [](bool is_reply, Bytes& message) {
+    pb::Request request;
+    if (is_reply || !request.ParseFromString(message) || !request.has_read_single_copies()) return;
+    request.clear_read_single_copies();  // As protocol 6 sees it.
+    message = request.SerializeAsString();
+  };
+  const std::string said = refusal_for(node(1), false);
   EXPECT_TRUE(said.contains("has gone bad unnoticed is lost with pool/1")) << said;
+}
+
+TEST_F(RiskOfADeadNode, CountsACopyThatHasJustGoneBad) {
+  const std::vector<Copy> copies = copies_of(page_with_two_copies());
+  for (PoolServer* server : cluster.pool()) {
+    if (server != copies[1].server) server->kill();
+  }
+  world.run_for(15s);
+  copies[1].server->computer().disk.flip_bit(copies[1].offset + 100);
+  cluster.note_bad_sector(*copies[1].server);
+  const uint64_t before = bytes_said_to_be_unreachable();
+  const std::string said = refusal_for(*copies[0].server, false);
+  EXPECT_GT(bytes_said_to_be_unreachable(), before);
+  EXPECT_TRUE(said.contains(format_size(bytes_said_to_be_unreachable()) + " of host/0")) << said;
 }
 
 struct MoveToADeadNode : RiskOfADeadNode {
@@ -185,8 +211,11 @@ void MoveToADeadNode::TestBody() {
   const uint64_t at_first = bytes_said_to_be_unreachable();
   const std::string said = refusal_for(added, false);
   world.run_for(60s);
-  was_unknown_at_first = at_first < bytes_said_to_be_unreachable();
-  EXPECT_TRUE(said.contains(format_size(bytes_said_to_be_unreachable()) + " of host/0")) << said;
+  const uint64_t loss = bytes_said_to_be_unreachable();
+  was_unknown_at_first = at_first < loss;
+  EXPECT_TRUE(said.contains(loss == 0 ? "No host that answered has a page without a copy"
+                                      : format_size(loss) + " of host/0"))
+      << said;
 }
 
 // One of the host's regular inventories may happen to follow the last move.

@@ -55,7 +55,7 @@ TEST(Lease, ItLapsesWithoutThemThoughTheGuestReadsOn) {
     script.vm().behavior.activity = Activity::work;
     script.world.run_for(2s);
     EXPECT_GT(reads, 0);
-    EXPECT_FALSE(script.host.shard().status().awaits_lease());
+    EXPECT_TRUE(script.host.shard().status().awaits_lease());
   }
 }
 

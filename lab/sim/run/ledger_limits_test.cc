@@ -201,6 +201,17 @@ TEST(LedgerLimits, ButNotIfTheFifthNodeHasRebootedToo) {
   EXPECT_EQ(run.host.daemon->status().remedy(), pb::DISCARD_PAGES);
 }
 
+// The fifth node has lost nothing, but no evidence shows that. The test above demands the wait.
+TEST(LedgerLimits, ThatRebootCostsNoOrder) {
+  expect_known_bug("K17", "the host waits for an operator", [] {
+    WitnessGoesBack run;
+    PoolActor& fifth = *run.pool_by_role()[4];
+    fifth.lose_power();
+    fifth.start();
+    run.expect_every_page();
+  });
+}
+
 TEST(LedgerLimits, TrustingTheCatalogAfterThatColdStartReturnsEveryPoolPage) {
   WitnessGoesBack run;
   ASSERT_GT(std::ranges::count(run.pages, false, &Story::Page::may_be_lost), 100);
@@ -218,6 +229,23 @@ TEST(LedgerLimits, AHostStartsAfterMostOfItsWitnessesHaveDrained) {
   run.host.lose_power();
   for (const size_t i : {0, 1, 2}) run.drain(*nodes[i]);
   run.expect_every_page();
+}
+
+TEST(LedgerLimits, ARollCallNeedsNoOrderAfterTwoWitnessesHaveDrained) {
+  for (const bool is_down : {true, false}) {
+    Outage run(5);
+    const std::vector<PoolActor*> nodes = run.pool_by_role();
+    if (is_down) run.host.kill();
+    run.host.computer.etcd.cut_off = true;
+    for (const size_t i : {0, 1}) {
+      run.drain(*nodes[i]);
+      nodes[i]->kill();
+    }
+    run.world.etcd.begin_era(EraCause::cold_start);
+    run.host.computer.etcd.cut_off = false;
+    ASSERT_NO_FATAL_FAILURE(run.expect_every_page());
+    EXPECT_TRUE(run.saves_a_local_page()) << kRefused;
+  }
 }
 
 TEST(LedgerLimits, WithAnExternalEtcdAHostRebootsBesideOneDeadWitness) {

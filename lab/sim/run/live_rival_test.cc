@@ -16,7 +16,11 @@ void expect_only_the_second_to_serve(Rivals& run) {
 }
 
 struct Clones : Rivals {
-  explicit Clones(uint32_t pool_nodes) : Rivals(pool_nodes) {
+  explicit Clones(uint32_t pool_nodes, bool is_hardware_known = false) : Rivals(pool_nodes) {
+    if (is_hardware_known) {
+      first.set_hardware(1);
+      second.set_hardware(2);
+    }
     first.lose_power();
     second.boot_as_clone(2);
     second.start();
@@ -99,6 +103,58 @@ TEST(ReplacedClone, StaysRefusedThoughItsSuccessorsStartIsCutShort) {
 }
 
 TEST(ReplacedClone, IsRefusedWhileItsSuccessorIsDown) {
+  for (const uint32_t pool_nodes : {0, 3}) {
+    Clones run(pool_nodes, /*is_hardware_known=*/true);
+    run.second.kill();
+    for (const uint64_t boot : {3, 4}) {
+      run.first.boot_as_clone(boot);
+      if (boot == 4) run.first.computer.disk.restore({});
+      run.first.start();
+      ASSERT_FALSE(run.first.comes_up()) << "the replaced machine serves";
+      EXPECT_THAT(*run.first.computer.process.halted(), testing::HasSubstr("--take-over"));
+    }
+    run.second.start();
+    expect_only_the_second_to_serve(run);
+  }
+}
+
+TEST(ReplacedClone, IsRefusedThoughOnlyThePoolRemembersItsSuccessor) {
+  Clones run(3, /*is_hardware_known=*/true);
+  run.second.kill();
+  run.world.etcd.keys = run.backup;
+  run.world.etcd.begin_era(EraCause::cold_start);
+  run.first.boot_as_clone(3);
+  run.first.start();
+  ASSERT_FALSE(run.first.comes_up()) << "the replaced machine serves";
+  run.second.start();
+  expect_only_the_second_to_serve(run);
+}
+
+TEST(ReplacedClone, NeedsOnlyOneOrderThoughThatStartIsCutShort) {
+  Clones run(3, /*is_hardware_known=*/true);
+  run.second.kill();
+  run.first.boot_as_clone(3);
+  run.first.start(/*takes_over=*/true);
+  run.world.run_for(10s);
+  run.first.boot_as_clone(4);
+  run.first.start();
+  EXPECT_TRUE(run.first.comes_up());
+}
+
+TEST(RepairedMachine, NeedsNoOrderForANewBoardNorForANewDrive) {
+  Clones run(3, /*is_hardware_known=*/true);
+  run.second.boot_as_clone(3);
+  run.second.set_hardware(3);
+  run.second.start();
+  ASSERT_TRUE(run.second.comes_up());
+  EXPECT_EQ(run.second.read_as_new_client(), 2);
+  run.second.boot_as_clone(4);
+  run.second.computer.disk.restore({});
+  run.second.start();
+  EXPECT_TRUE(run.second.comes_up());
+}
+
+TEST(ReplacedClone, IsRefusedThoughNotEvenItsHardwareDiffers) {
   expect_known_bug("K6", "the replaced machine serves", [] {
     Clones run(3);
     run.second.kill();
@@ -112,7 +168,10 @@ enum class Return : uint8_t { reconnects, restarts, reboots };
 
 // The host has no pool, and etcd comes back on disks from before the move.
 struct ForgottenMove : Rivals {
-  ForgottenMove(Return how, Duration outage) : Rivals(0) {
+  ForgottenMove(Return how, Duration outage, Duration age_of_disks = 0s, bool is_idle = true)
+      : Rivals(0) {
+    world.run_for(age_of_disks);
+    if (!is_idle) EXPECT_TRUE(first.write(1));
     first.computer.etcd.cut_off = true;
     second.start(/*takes_over=*/true);
     EXPECT_TRUE(second.comes_up() && second.write(2));
@@ -132,6 +191,11 @@ TEST(MoveThatEtcdForgets, TheSuccessorHasTimeToSpeakUp) {
       SCOPED_TRACE(std::to_underlying(how));
       ForgottenMove run(how, outage);
       run.world.loop.at(run.world.now() + 1s, [&] { run.second.computer.etcd.cut_off = false; });
+      ASSERT_FALSE(run.world.run_until([&] { return run.first.takes_new_clients(); }, 80s));
+      EXPECT_TRUE(run.first.computer.process.halted());
+      // Once its lease has lapsed, the successor may have had a successor too.
+      ASSERT_EQ(run.second.takes_new_clients(), outage == 1s);
+      if (outage != 1s) ASSERT_TRUE(run.second.shard->override_start(pb::TRUST_DISK));
       expect_only_the_second_to_serve(run);
     }
   }
@@ -162,6 +226,61 @@ TEST(MoveThatEtcdForgets, AHostThatNeverMovedNeedsNoOrder) {
     EXPECT_EQ(run.first.read_as_new_client(), 1);
     EXPECT_TRUE(run.first.write(2));
   }
+}
+
+TEST(MoveThatEtcdForgets, AMachineThatMissesItsOwnRecordNeedsAnOrder) {
+  for (const Return how : {Return::reconnects, Return::restarts, Return::reboots}) {
+    SCOPED_TRACE(std::to_underlying(how));
+    ForgottenMove run(how, 1s, /*age_of_disks=*/12s, /*is_idle=*/how == Return::reconnects);
+    for (const bool reboots : {false, true, false}) {
+      ASSERT_FALSE(run.world.run_until([&] { return run.first.takes_new_clients(); }, 80s))
+          << "the replaced machine serves";
+      EXPECT_EQ(run.first.shard->status().remedy(), pb::TRUST_DISK);
+      if (reboots) run.first.lose_power();
+      run.first.start();
+    }
+    run.second.kill();
+    run.world.run_for(10s);
+    ASSERT_TRUE(run.first.shard->override_start(pb::TRUST_DISK));
+    EXPECT_TRUE(run.first.comes_up() && run.first.write(3));
+  }
+}
+
+TEST(MoveThatEtcdForgets, SoDoesOneThatWasIdleAndHasRestarted) {
+  expect_known_bug("K8", "the replaced machine serves", [] {
+    ForgottenMove run(Return::restarts, 1s, /*age_of_disks=*/12s);
+    run.world.run_for(60s);
+    EXPECT_NE(run.first.read_as_new_client(), 1) << "the replaced machine serves";
+  });
+}
+
+TEST(MoveThatEtcdForgets, SoDoesOneThatFirstStartsWithoutItsDrive) {
+  ForgottenMove run(Return::reboots, 1s, /*age_of_disks=*/12s, /*is_idle=*/false);
+  run.first.lose_power();
+  const Image drive = run.first.computer.disk.durable();
+  run.first.computer.disk.restore({});
+  run.first.start();
+  ASSERT_TRUE(run.first.comes_up());
+  run.world.run_for(30s);
+  run.first.lose_power();
+  run.first.computer.disk.restore(drive);
+  run.first.start();
+  ASSERT_FALSE(run.first.comes_up()) << "the replaced machine serves";
+  EXPECT_THAT(run.first.shard->status().waiting_for(), testing::HasSubstr("etcd has gone back"));
+}
+
+TEST(IdleHostWithoutAPool, LeavesACopyOfItsDiskCurrent) {
+  Rivals run(0);
+  run.world.run_for(12s);
+  ASSERT_TRUE(run.first.write(2));
+  run.world.run_for(1s);
+  const Image copy = run.first.computer.disk.durable();
+  run.world.run_for(60s);
+  run.first.lose_power();
+  run.first.computer.disk.restore(copy);
+  run.first.start();
+  ASSERT_TRUE(run.first.comes_up());
+  EXPECT_EQ(run.first.read_as_new_client(), 2);
 }
 
 TEST(MoveThatEtcdForgets, TheReplacedMachineWaitsWhileItsSuccessorIsCutOff) {

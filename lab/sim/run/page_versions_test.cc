@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "host/index/vm_state.h"
+#include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -87,13 +88,16 @@ class PageVersions : public testing::Test, protected PagingHost {
     const PackedPage other = pack(contents_of(draw_content(world.random(), 1)));
     ASSERT_TRUE(world.run(backend().space.swap_out(page, other, kNever)));
   }
-  void put_disk_back(Image disk) {
+  void start_on(Image disk) {
     pager_.reset();
     host.lose_power();
     host.computer().disk.restore(std::move(disk));
     cluster.note_lost_disk(host);
     reconnect_host();
     host.start();
+  }
+  void put_disk_back(Image disk) {
+    start_on(std::move(disk));
     ASSERT_TRUE(world.run_until([&] { return host.serving(); }, 30s));
   }
 
@@ -458,6 +462,90 @@ TEST_F(GuestOnAnOldDisk, StaysWithinItsPresentQuota) {
   EXPECT_EQ(backend().space.used_pages(), kQuotaPages);
 }
 
+TEST_F(GuestOnAnOldDisk, FitsALowerQuotaByGivingUpOnlyDeadPages) {
+  constexpr PageNo kLeft = kPages - 2 * kResidentPages;
+  const Image old = host.computer().disk.durable();
+  const std::map<PageNo, Version> local = absent_local_pages();
+  for (const PageNo page : local | std::views::keys | std::views::reverse) {
+    if (backend().space.used_pages() > kLeft) world.run(memory_->free({page, 1}));
+    world.run_for(1s);
+  }
+  const uint64_t quota = backend().space.used_pages();
+  copy_disk(quota);
+  put_disk_back(old);
+  ASSERT_TRUE(backend().cache.has_surplus());
+  attach();
+  world.run_for(3s);
+  EXPECT_EQ(backend().space.spec().quota_bytes(), quota * kPageSize);
+  EXPECT_LE(backend().space.used_pages(), quota);
+  for (const auto& [page, version] : local) {
+    if (memory_->is_saved(page)) ASSERT_EQ(backend().cache.version_of(page), version);
+  }
+}
+
+TEST_F(GuestOnAnOldDisk, FindsItsPagesLostAndNotZerosWhereTheGuestBeforeItHadSome) {
+  const Image old = copy_disk();
+  pager_.reset();
+  world.run(release_guest_pages(daemon(), backend().space));
+  ASSERT_TRUE(backend().cache.accept_guest({}));
+  replace_copy(0);
+  const GuestClaim own = backend().cache.claim();
+  world.run_for(6s);
+  put_disk_back(old);
+  ASSERT_TRUE(backend().space.has_pages() && backend().cache.accept_guest(own));
+  ASSERT_TRUE(world.run_until([&] { return !backend().space.has_pages(); }, 10s));
+  EXPECT_FALSE(backend().space.is_zero(0)) << "an acknowledged page is said to be zeros";
+  EXPECT_TRUE(failed_with(world.run(backend().space.swap_in(0, Need::read)), Code::lost));
+}
+
+TEST_F(GuestOnAnOldDisk, KeepsItsPagesThoughThatDiskHasDemotedThoseOfTheGuestBeforeIt) {
+  const Image old = copy_disk();
+  pager_.reset();
+  memory_ = new_memory();
+  attach();
+  for (PageNo page = 0; page < kResidentPages + 32; ++page) write(page);
+  world.run_for(6s);
+  ASSERT_TRUE(absent_pool_pages().empty());
+  const Image right = host.computer().disk.durable();
+  put_disk_back(old);
+  cluster.order_vm(host, 1000, Activity::rest, "neighbour");
+  heal();
+  fill();
+  ASSERT_TRUE(std::ranges::any_of(std::views::iota(PageNo{0}, kPages),
+                                  [this](PageNo page) { return location_of(page).in_pool(); }));
+  put_disk_back(right);
+  expect_every_page();
+}
+
+// Nor does a disk list the runs of release 0.2.0.
+TEST_F(GuestOnAnOldDisk, KeepsItsPagesBesideStaleOnesOfARunThatItsDiskDoesNotList) {
+  expect_known_bug("N1971", "0 wrong pages, [1-9][0-9]* refused for their versions", [this] {
+    const auto save_a_few = [this] {
+      world.run(memory_->free({0, kPages}));
+      for (PageNo page = 0; page < kResidentPages + 32; ++page) write(page);
+      world.run_for(6s);
+    };
+    save_a_few();
+    const Image old = copy_disk();
+    pager_.reset();
+    for (int run = 0; run < 64; ++run) {
+      host.kill();
+      host.start();
+      ASSERT_TRUE(world.run_until([&] { return host.serving(); }, 30s));
+      copy_disk();
+    }
+    attach();
+    save_a_few();
+    const Image right = host.computer().disk.durable();
+    put_disk_back(old);
+    cluster.order_vm(host, 1000, Activity::rest, "neighbour");
+    heal();
+    fill();
+    put_disk_back(right);
+    expect_every_page();
+  });
+}
+
 // The hypervisor has a claim of its own, and names the versions of its predecessor's pages.
 TEST_F(GuestOnAnOldDisk, GetsNoPageOfTheGuestBeforeIt) {
   const Image old = copy_disk();
@@ -480,23 +568,68 @@ TEST_F(GuestOnAnOldDisk, GetsNoPageOfTheGuestBeforeIt) {
   }
 }
 
-TEST_F(GuestOnAnOldDisk, LeavesRoomToIndexThePoolPagesOfALaterVm) {
-  constexpr uint32_t kLaterPages = 4000;
-  const Image old = host.computer().disk.durable();
-  world.run(memory_->free({0, kPages}));
-  cluster.order_vm(host, kLaterPages, Activity::rest, "later");
+TEST_F(GuestOnAnOldDisk, KeepsEveryPageBesideThePoolPagesThatItsDiskHadIndexed) {
+  cluster.order_vm(host, 4000, Activity::rest, "neighbour");
   heal();
   fill();
-  const auto pool_pages = [&, later = host.tenants.at("later").model.id()] {
-    return std::ranges::count_if(std::views::iota(PageNo{0}, kLaterPages), [&](PageNo page) {
-      return host.shard().location_of(later, page).in_pool();
+  for (PageNo page = 0; page < 2 * kPages; ++page) write(page % kPages);
+  world.run_for(7s);
+  put_disk_back(copy_disk());
+  expect_every_page();
+}
+
+// The old disk has no room to index that VM's pool pages beside its own local ones.
+class OldDiskBesideALaterVm : public GuestOnAnOldDisk {
+ protected:
+  static constexpr uint32_t kLaterPages = 4000;
+
+  OldDiskBesideALaterVm() {
+    world.run(memory_->free({0, kPages}));
+    cluster.order_vm(host, kLaterPages, Activity::rest, "later");
+    heal();
+    fill();
+    in_pool_ = later_pool_pages();
+    EXPECT_GT(in_pool_, kLaterPages / 2);
+  }
+
+  size_t later_pool_pages() {
+    return std::ranges::count_if(std::views::iota(PageNo{0}, kLaterPages), [this](PageNo page) {
+      return host.shard().location_of(host.tenants.at("later").model.id(), page).in_pool();
     });
-  };
-  const auto before = pool_pages();
-  ASSERT_GT(before, kLaterPages / 2);
-  put_disk_back(old);
-  EXPECT_GE(pool_pages(), before);
-  EXPECT_GT(backend().space.used_pages(), 0);
+  }
+  bool asks_for_an_order() {
+    start_on(old_);
+    world.run_until([this] { return host.serving() || host.remedy() == pb::DISCARD_PAGES; }, 60s);
+    return host.remedy() == pb::DISCARD_PAGES;
+  }
+  void expect_every_pool_page_and_some_local_ones() {
+    ASSERT_TRUE(world.run_until([this] { return host.serving(); }, 30s));
+    EXPECT_GE(later_pool_pages(), in_pool_);
+    EXPECT_GT(backend().space.used_pages(), 0);
+  }
+
+  const Image old_ = host.computer().disk.durable();
+  const std::map<PageNo, Version> local_ = absent_local_pages();
+  size_t in_pool_ = 0;
+};
+
+TEST_F(OldDiskBesideALaterVm, GivesUpNoPageWithoutAnOrder) {
+  const bool asks = asks_for_an_order();
+  for (const PageNo page : local_ | std::views::keys)
+    ASSERT_TRUE(location_of(page).is_local()) << "a kept page is given up";
+  ASSERT_TRUE(asks && host.shard().override_start(pb::DISCARD_PAGES));
+  expect_every_pool_page_and_some_local_ones();
+}
+
+TEST_F(OldDiskBesideALaterVm, NeedsNoneOnceARebootHasEndedItsGuests) {
+  ++host.kernel_boots;
+  ASSERT_FALSE(asks_for_an_order());
+  expect_every_pool_page_and_some_local_ones();
+}
+
+TEST_F(OldDiskBesideALaterVm, NorWhileTheyRun) {
+  expect_known_bug("N2041", "cannot index the pool's pages",
+                   [this] { EXPECT_FALSE(asks_for_an_order()) << host.waiting_for(); });
 }
 
 }  // namespace

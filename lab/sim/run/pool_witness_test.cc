@@ -570,6 +570,8 @@ TEST(ThirdRecord, WithoutEtcdASlowThirdNodeIsAwaited) {
   const Duration usual = std::exchange(latency, 3s);
   run.lose_the_last_catalog({0});
   run.node(2).lose_power();  // It keeps only what it had synced.
+  // Its deletion of a third copy may have landed just now, so the copies are counted again.
+  run.cluster.note_lost_disk(run.node(1));
   latency = usual;
   run.expect_no_stale_page();
 }

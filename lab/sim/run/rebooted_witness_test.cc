@@ -66,5 +66,58 @@ TEST_P(RebootedWitness, AfterTwoHaveRebootedTheHostSaysThatItNeedsEtcd) {
   expect_the_wait_to_end();
 }
 
+// Only the two nodes that drain know of the successor, and only by its fence.
+TEST(DrainedWitnesses, CountAsLostIfASuccessorHadFencedThem) {
+  Rivals run(4);
+  run.first.kill();
+  for (const size_t i : {2, 3}) run.node(i).kill();
+  run.second.start(/*takes_over=*/true);
+  ASSERT_TRUE(run.world.run_until(
+      [&] { return run.second.shard->status().waiting_for().contains("the lease of"); }));
+  run.second.kill();
+  run.world.etcd.keys = run.backup;
+  run.world.etcd.begin_era(EraCause::cold_start);
+  for (const size_t i : {2, 3}) run.node(i).start();
+  for (const size_t i : {0, 1}) {
+    Registry& registry = run.cluster.registry;
+    ASSERT_TRUE(
+        run.world.run(registry.put_draining(run.world.run(registry.pool_members())->at(i))));
+    run.world.run_for(40s);
+    ASSERT_EQ(run.node(i).status().state(), pb::PoolMember::LEFT);
+    run.node(i).kill();
+  }
+  run.first.start();
+  EXPECT_FALSE(run.world.run_until([&] { return run.first.takes_new_clients(); }, 60s));
+  EXPECT_THAT(run.first.shard->status().waiting_for(), HasSubstr("two of its witnesses"))
+      << run.first.computer.process.halted().value_or("");
+}
+
+// The first machine still has its lease, so no successor has served. It owes the roll call all the
+// same: the successor's first commit has raised its disk above any head that the first can write.
+TEST(ColdStartUnderALease, AWaitingSuccessorMissesNoWrite) {
+  Rivals run(3);
+  Rival &first = run.first, &second = run.second;
+  first.start();  // Only in a run without changes does a commit not make a copy of the disk old.
+  ASSERT_TRUE(first.comes_up());
+  run.world.run_for(3s);
+  const Image unfenced = run.node(0).computer().disk.durable();
+  second.computer.disk.restore(first.computer.disk.durable());
+  run.split_off({&first.computer, &run.node(1).computer()});
+  second.start(/*takes_over=*/true);
+  ASSERT_TRUE(run.world.run_until(
+      [&] { return second.shard->status().waiting_for().contains("the lease of"); }));
+  run.replace_disk(run.node(0), unfenced);
+  run.world.etcd.keys = run.backup;
+  run.world.etcd.begin_era(EraCause::cold_start);
+  run.split_off({&second.computer, &run.node(2).computer()});
+  run.world.run_for(15s);
+  first.computer.etcd.cut_off = true;
+  const bool is_written = first.write(2);
+  first.kill();
+  run.split_off({});
+  ASSERT_TRUE(second.comes_up()) << second.shard->status().waiting_for();
+  EXPECT_EQ(second.read_as_new_client() == 1, !is_written);
+}
+
 }  // namespace
 }  // namespace tierswap::sim

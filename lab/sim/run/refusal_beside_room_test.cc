@@ -38,25 +38,56 @@ INSTANTIATE_TEST_SUITE_P(DeadPoolNode2, AwaitingRepair, testing::Range(11, 21));
 INSTANTIATE_TEST_SUITE_P(DeadPoolNode3, AwaitingRepair, testing::Range(21, 31));
 INSTANTIATE_TEST_SUITE_P(DeadPoolNode4, AwaitingRepair, testing::Range(31, 41));
 
+// The other two nodes can hold every page twice, but not beside the garbage.
+TEST(RefusalBesideRoom, NoneWhileRepairHasYetToBegin) {
+  SwapDisks run({.host_nvm_bytes = 4 * kMiB, .pool_nvm_bytes = 64 * kMiB});
+  Tenant& disk = run.add(run.host(0), 12'700);
+  ASSERT_TRUE(run.saves_all(disk) && run.saves(disk, run.any_pages(disk, 8000)));
+  run.node(2).kill();
+  EXPECT_TRUE(run.saves(disk, run.any_pages(disk, 6000), {.timeout = 3s})) << kRefused;
+}
+
+// The pool dies during the first demotion of a disk with small pages, all of which stay local.
+struct FirstDemotion : SwapDisks {
+  static constexpr Writes::Shape kSmall{.at_once = 1024, .packed_bytes = 200};
+
+  FirstDemotion()
+      : SwapDisks({.dram_bytes = 0, .host_nvm_bytes = 16 * kMiB, .pool_nvm_bytes = 256 * kMiB}) {}
+
+  void fill_and_kill_pool_once(const std::function<bool()>& is_due) {
+    Writes filling(cluster, disk, pages, kSmall);
+    for (const Time end = world.now() + 120s; !is_due() && world.now() < end;) world.run_for(1ms);
+    ASSERT_TRUE(is_due());
+    world.run_for(100ms);
+    for (PoolServer* node : cluster.pool()) node->kill();
+    world.run_for(15s);
+    ASSERT_TRUE(filling.are_saved());
+    ASSERT_EQ(host(0).shard().status().vms(0).pool_pages(), 0);
+  }
+  void cut_during_its_catalog() {
+    withhold(*this, Withheld::catalogs);
+    fill_and_kill_pool_once([this] { return host(0).shard().status().pool().used_bytes() > 0; });
+  }
+
+  Tenant& disk = add(host(0), 80'000);
+  const std::vector<PageNo> pages = pages_between(0, 44'500);  // These fit local NVM.
+};
+
 TEST(RefusalBesideRoom, NoneForLocalPagesWhoseDemotionWasCutShort) {
   expect_known_bug("Z11", kRefused, [] {
-    SwapDisks run({.dram_bytes = 0, .host_nvm_bytes = 16 * kMiB, .pool_nvm_bytes = 256 * kMiB});
-    Host& host = run.host(0);
-    Tenant& disk = run.add(host, 80'000);
-    constexpr Writes::Shape kSmall{.at_once = 1024, .packed_bytes = 200};
-    const auto has_uploaded = [&] { return host.shard().status().pool().used_bytes() > 0; };
-    withhold(run, Withheld::catalogs);
-    const std::vector<PageNo> pages = pages_between(0, 44'500);  // These fit local NVM.
-    Writes filling(run.cluster, disk, pages, kSmall);
-    for (const Time end = run.world.now() + 60s; !has_uploaded() && run.world.now() < end;)
-      run.world.run_for(1ms);
-    run.world.run_for(100ms);
-    for (PoolServer* node : run.cluster.pool()) node->kill();
-    run.world.run_for(15s);
-    ASSERT_TRUE(filling.are_saved());
-    ASSERT_EQ(host.shard().status().vms(0).pool_pages(), 0);
-    EXPECT_TRUE(run.saves(disk, pages, kSmall)) << kRefused;
+    FirstDemotion run;
+    run.cut_during_its_catalog();
+    EXPECT_TRUE(run.saves(run.disk, run.pages, run.kSmall)) << kRefused;
   });
+}
+
+TEST(CutShortDemotion, HindersNoOverwriteIfNoCatalogHasListedIt) {
+  FirstDemotion run;
+  run.host(0).computer().disk.write_latency = 250ms;
+  run.fill_and_kill_pool_once(
+      [&] { return run.node(0).status().used_bytes() + run.node(1).status().used_bytes() > 0; });
+  run.host(0).computer().disk.write_latency = 50us;
+  EXPECT_TRUE(run.saves(run.disk, run.pages, run.kSmall)) << kRefused;
 }
 
 TEST(RefusalBesideRoom, NoneForTheQuotaOfPagesThatThePoolHasLost) {

@@ -281,14 +281,54 @@ TEST_F(RemovalThatThePoolForgets, TheLatestOfManyStaysRemovedIfThatHappensTwice)
   expect_no_vm_after_the_pool_goes_back();
 }
 
+// The pool's manifest has a full list of removals, but is older than the VM and its catalogs.
+TEST_F(RemovalThatThePoolForgets, AFullListDoesNotMakeALaterVmPassForRemoved) {
+  remove_other_vms(64);
+  script.world.run_for(3s);
+  const auto lose_manifests = [](bool is_reply, Bytes& message) {
+    pb::Request request;
+    pb::Reply reply;
+    if (!is_reply && request.ParseFromString(message) && request.has_record_ledger()) {
+      request.mutable_record_ledger()->clear_manifest();
+      message = request.SerializeAsString();
+    } else if (is_reply && reply.ParseFromString(message) && reply.has_ledger_receipt()) {
+      reply.mutable_ledger_receipt()->mutable_manifest()->set_count(UINT64_MAX);
+      message = reply.SerializeAsString();
+    }
+  };
+  for (Node* node : script.cluster.nodes()) node->computer().port.tamper = lose_manifests;
+  script.cluster.order_vm(script.host, 300, Activity::rest, "later");
+  script.heal();
+  script.fill();
+  script.note_pages_settled_in_pool();
+  script.host.lose_power();
+  for (Node* node : script.cluster.nodes()) node->computer().port.tamper = {};
+  const Etcd::Keys later_backup = script.world.etcd.keys;
+  ASSERT_EQ(script.world.etcd.keys.erase("vms/later"), 1);
+  script.replace_disk(script.host);
+  ASSERT_FALSE(script.host_comes_back());
+  EXPECT_TRUE(script.host.waiting_for().contains("VMs that etcd does not list"));
+  script.host.kill();
+  script.world.etcd.keys = later_backup;
+  script.heal_and_read();
+}
+
 // The pool takes the manifest without the VM, but no pair takes the catalog without its pages. Then
 // etcd forgets both the VM and its removal, and the host loses its disk.
-void forget_a_removal(uint64_t seed, bool restarts) {
+void forget_a_removal(uint64_t seed, bool restarts, int later_removals = 0) {
   Script script(seed);
   const std::string name = script.vm().model.spec.name();
   withhold(script, Withheld::catalogs);
   script.host.order_removal(name);
   ASSERT_TRUE(script.world.run_until([&] { return !script.host.is_removing(name); }, 60s));
+  for (int i = 0; i < later_removals; ++i) {
+    script.cluster.order_vm(script.host, 1, Activity::rest, "later");
+    ASSERT_TRUE(
+        script.world.run_until([&] { return script.host.shard().status().vms_size() > 0; }));
+    script.world.run_for(1s);
+    script.host.order_removal("later");
+    ASSERT_TRUE(script.world.run_until([&] { return !script.host.is_removing("later"); }, 60s));
+  }
   if (restarts) {
     script.host.kill();
     script.host.start();
@@ -297,7 +337,7 @@ void forget_a_removal(uint64_t seed, bool restarts) {
   }
   script.host.lose_power();
   const auto is_tombstone = [](const auto& entry) { return entry.first.starts_with("removed/"); };
-  ASSERT_EQ(std::erase_if(script.world.etcd.keys, is_tombstone), 1);
+  ASSERT_EQ(std::erase_if(script.world.etcd.keys, is_tombstone), 1 + later_removals);
   withhold(script, Withheld::nothing);
   script.replace_disk(script.host);
   script.heal_and_read();
@@ -307,6 +347,11 @@ void forget_a_removal(uint64_t seed, bool restarts) {
 // With some seeds the recovery needs no help, so each test plays several.
 TEST(ForgottenRemoval, KeepsNoRecoveryWaiting) {
   for (uint64_t seed = 1; seed <= 6; ++seed) forget_a_removal(seed, /*restarts=*/false);
+}
+
+TEST(ForgottenRemoval, NorAfterMoreThanAHostRemembers) {
+  for (uint64_t seed = 1; seed <= 6; ++seed)
+    forget_a_removal(seed, /*restarts=*/seed % 2 == 0, /*later_removals=*/64);
 }
 
 TEST(ForgottenRemoval, NorIfTheHostHasRestartedSince) {

@@ -8,7 +8,8 @@ namespace tierswap::sim {
 namespace {
 
 struct Replacement {
-  Replacement() {
+  explicit Replacement(bool partner_has_etcd = true) {
+    pool.nodes[1].computer.etcd.cut_off = !partner_has_etcd;
     pool.nodes[0].computer.etcd.cut_off = true;
     EXPECT_TRUE(pool.world.run(second.start()));
     EXPECT_TRUE(pool.world.run_until([&] { return second.status().caught_up(); }, 20s));
@@ -28,12 +29,42 @@ TEST(ReplacedPoolNode, APeerTakesNoSegmentFromItsFirstDaemon) {
 }
 
 TEST(ReplacedPoolNode, NorWhileItIsCutFromTheSecond) {
+  Replacement run;
+  run.pool.world.fabric.cut(run.pool.nodes[1].computer.port, run.machine.port);
+  run.pool.world.run_for(10s);
+  EXPECT_FALSE(run.owner.put(0, 1, 1)) << "the first daemon's copy counts";
+}
+
+TEST(ReplacedPoolNode, NorWhileItIsCutFromEtcdToo) {
   expect_known_bug("N1861", "the first daemon's copy counts", [] {
-    Replacement run;
-    run.pool.world.fabric.cut(run.pool.nodes[1].computer.port, run.machine.port);
-    run.pool.world.run_for(10s);
+    Replacement run(/*partner_has_etcd=*/false);
     EXPECT_FALSE(run.owner.put(0, 1, 1)) << "the first daemon's copy counts";
   });
+}
+
+TEST(ReplacedPoolNode, NorIfTheHostCarriesThePut) {
+  Replacement run;
+  pb::Request request;
+  request.mutable_relay();
+  *request.mutable_relay()->mutable_others_version() = run.owner.call(0, request).relay().version();
+  request.mutable_put_segment()->set_data("data");
+  request.mutable_put_segment()->set_checksum(checksum("data"));
+  EXPECT_TRUE(failed_with(outcome(run.owner.call(1, request)), Code::conflict));
+}
+
+TEST(ReplacedPoolNode, IsNotConfusedWithOneThatRebootsBehindACutLink) {
+  TestPool pool(3);
+  TestOwner owner(pool);
+  pool.world.fabric.cut(pool.nodes[1].computer.port, pool.nodes[0].computer.port);
+  pool.replace_disk(0);
+  pool.start(0);
+  pool.world.run_for(15s);
+  pb::Request request;
+  request.mutable_relay();
+  *request.mutable_relay()->mutable_others_version() = owner.call(0, request).relay().version();
+  request.mutable_put_segment()->set_data("data");
+  request.mutable_put_segment()->set_checksum(checksum("data"));
+  EXPECT_TRUE(outcome(owner.call(1, request)));
 }
 
 TEST(ReplacedPoolNode, RepairCountsNoCopyOfItsFirstDaemon) {

@@ -4,6 +4,7 @@
 
 #include "sim/faults/faults.h"
 #include "sim/run/simulation.h"
+#include "sim/run/test_known_bug.h"
 
 namespace tierswap::sim {
 namespace {
@@ -210,6 +211,26 @@ TEST_F(PartlyOverbooked, ANewNodeKeepsTheRoomOfAHostThatIsDown) {
   first.start();
   sim.heal();
   EXPECT_TRUE(fills(first));
+}
+
+// A host that is down cannot spread its reservation over fewer nodes.
+TEST_F(PartlyOverbooked, NorIsThatRoomTakenIfTwoNodesAreReplacedByOne) {
+  expect_known_bug("K40", "refused", [this] {
+    sim.cluster.add_pool_node().start();
+    sim.heal();
+    sim.cluster.end_fault_free_period();
+    ASSERT_TRUE(admits(first, 500));
+    admit_most(second, 1200);
+    first.kill();
+    for (const size_t i : {0, 1})
+      sim.world.run(order_drain(sim.cluster, *std::next(sim.cluster.pool_servers.begin(), i)));
+    sim.cluster.add_pool_node().start();
+    sim.world.run_for(15s);
+    EXPECT_FALSE(fills(second));
+    first.start();
+    sim.heal();
+    EXPECT_TRUE(fills(first)) << "a write within its reservation is refused";
+  });
 }
 
 // The leaver cannot read for now, so its segments stay there. Some then need two new copies.

@@ -22,8 +22,7 @@ void decide_on_disk(Cluster& cluster, Host& host) {
 CausesForOrders causes_for(const Cluster& cluster, const Host& host) {
   const Etcd& etcd = cluster.world.etcd;
   const size_t lost = cluster.pool_nodes_lost_since_healing();
-  // Of an earlier restore. That a host which has joined since owes one too is N1860.
-  const bool may_predate_roll_call = host.disk_went_back || host.id() >= cluster.plan.hosts;
+  const bool may_predate_roll_call = host.disk_went_back;  // Of an earlier restore.
   return {.etcd_was_restored = cluster.was_etcd_restored_since_healing() ||
                                (may_predate_roll_call && etcd.restores > 0),
           .etcd_may_be_old = etcd.is_external || cluster.had_etcd_a_cold_start_since_healing(),

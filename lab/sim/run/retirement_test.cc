@@ -334,6 +334,7 @@ TEST_F(Retirement, OfAHostAndItsAdmissionOfAVmExcludeEachOther) {
   EXPECT_TRUE(
       failed_with(world.run(cluster.registry.put_retirement("host/0", check)), Code::conflict));
 
+  host.kill();  // It would stop on seeing its retirement.
   const Registry::Check next = *world.run(cluster.registry.begin_host_check(0, 2));
   ASSERT_TRUE(world.run(cluster.registry.put_retirement("host/0", next)));
   ASSERT_TRUE(world.run(cluster.registry.erase_host(0)));

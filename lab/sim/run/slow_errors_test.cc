@@ -1,7 +1,6 @@
 // A drive may retry a bad block for a long time before it reports the error.
 #include <gtest/gtest.h>
 
-#include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -40,11 +39,9 @@ TEST(SlowlyFailingPoolPage, IsAnErrorInTheEnd) {
 
 // A swap disk cancels a read that takes 2 s, and retries only a few at a time.
 TEST(DamagedPoolPage, IsNotRetriedAfreshAfterACancelledRead) {
-  expect_known_bug("N1840", "the attempts begin anew", [] {
-    BadPoolPage run(10us);
-    ASSERT_FALSE(run.fails_within(1900ms));
-    EXPECT_TRUE(run.fails_within(1500ms)) << "the attempts begin anew";
-  });
+  BadPoolPage run(10us);
+  ASSERT_FALSE(run.fails_within(1900ms));
+  EXPECT_TRUE(run.fails_within(1500ms)) << "the attempts begin anew";
 }
 
 }  // namespace

@@ -63,10 +63,22 @@ INSTANTIATE_TEST_SUITE_P(Seeds, StoppedHost, testing::Range(1, 4));
 
 // The first frees show when a round of releases has just ended.
 TEST(HostThatDiesAtOnce, ItsLastFreesGiveWayToSecondCopies) {
+  FreedPoolPages run;
+  run.free_seven_in_sixteen(16, 0s);
+  ASSERT_TRUE(run.world.run_until([&] { return run.releases > 0; }));
+  run.free_seven_in_sixteen(FreedPoolPages::kPages, 0s);
+  run.host(0).kill();
+  wipe(run.cluster, run.node(2));
+  run.world.run_for(30s);
+  EXPECT_EQ(run.single_copy_bytes(), 0) << "live pages have no second copy";
+}
+
+TEST(HostThatDiesAtOnce, SoDoThoseOfAPagedGuest) {
   expect_known_bug("X17", "live pages have no second copy", [] {
     FreedPoolPages run;
+    run.large.space()->record_as_memory();
     run.free_seven_in_sixteen(16, 0s);
-    ASSERT_TRUE(run.world.run_until([&] { return run.releases > 0; }));
+    ASSERT_TRUE(run.world.run_until([&] { return run.releases > 0; }, 30s));
     run.free_seven_in_sixteen(FreedPoolPages::kPages, 0s);
     run.host(0).kill();
     wipe(run.cluster, run.node(2));

@@ -34,11 +34,12 @@ class Rival {
     kill();
     computer.lose_power();
   }
-  // From then on it has the first machine's id, and only its boot id tells it apart.
+  // From then on it has the first machine's id, and only its boot and its hardware differ.
   void boot_as_clone(uint64_t boot) {
     lose_power();
     options_.host_machine = {.id = MachineId{1}, .boot = BootId{boot}};
   }
+  void set_hardware(uint64_t id) { options_.hardware = HardwareId{id}; }
   void start(bool takes_over = false) {
     kill();
     computer.boot();

@@ -81,6 +81,7 @@ struct HostActor : Actor<Shard> {
 
   MachineId machine;
   BootId boot = BootId::unknown;
+  HardwareId hardware = HardwareId::unknown;
   std::optional<VmBackends> vm;
 };
 
@@ -119,6 +120,7 @@ class Story {
     if (host.runs()) return;
     host.launch(ShardOptions{.cluster = "story",
                              .host_machine = {host.machine, takes_over, host.boot},
+                             .hardware = host.hardware,
                              .secret = Bytes(32, 'a'),
                              .policy = "naive"},
                 Shard::Callbacks{.on_open = [&host](const VmBackends& vm) { host.vm.emplace(vm); },

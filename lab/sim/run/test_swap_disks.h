@@ -20,12 +20,13 @@ inline void with_many_seeds(const std::function<void(uint64_t seed)>& script) {
   for (uint64_t seed = 1; seed <= 40; ++seed) script(seed);
 }
 
-// Writes to one disk, with the default timeout. They begin at once.
+// Writes to one disk. They begin at once.
 class Writes {
  public:
   struct Shape {
     size_t at_once = 16;
     uint64_t packed_bytes = 0;  // Zero for pages that do not compress.
+    Duration timeout = 10s;
   };
 
   Writes(Cluster& cluster, Tenant& disk, std::vector<PageNo> pages, Shape shape)
@@ -57,8 +58,8 @@ class Writes {
                                     ? draw_content(world_.random(), 1)
                                     : draw_content_of_size(world_.random(), shape_.packed_bytes);
       const Time sent = clock_.now();
-      const Result<> saved =
-          co_await disk_.space()->swap_out(pages_[next_++], pack(contents_of(content)), sent + 10s);
+      const Result<> saved = co_await disk_.space()->swap_out(
+          pages_[next_++], pack(contents_of(content)), sent + shape_.timeout);
       is_refused_ |= !saved;
       longest_wait_ = std::max(longest_wait_, clock_.now() - sent);
     }

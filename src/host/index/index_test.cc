@@ -156,5 +156,20 @@ TEST_F(IndexTest, RemembersItsLastRemovalsThroughACheckpoint) {
   EXPECT_TRUE(replayed.find(VmId{100})->is_being_removed);
 }
 
+TEST_F(IndexTest, AnUnfinishedRemovalOutlastsAnyNumberOfLaterOnes) {
+  for (uint64_t id = 1; id <= 100; ++id) {
+    add_vm(id);
+    pb::HostChange removal;
+    removal.add_vms_being_removed(id);
+    if (id > 1) removal.add_vms_removed(id);
+    apply(removal);
+  }
+  Index replayed{computer.machine().loop, Bytes(32, 's'), *policy};
+  live.begin_checkpoint();
+  while (const std::optional<Bytes> piece = live.next_checkpoint_piece()) replayed.apply(*piece);
+  EXPECT_TRUE(replayed.find(VmId{1})->is_being_removed);
+  EXPECT_EQ(replayed.removed_vms(), live.removed_vms());
+}
+
 }  // namespace
 }  // namespace tierswap

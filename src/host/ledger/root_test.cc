@@ -29,7 +29,7 @@ TEST_F(LedgerRoot, TheLargestFitsASwapTwice) {
   const pb::Serial serial = encode(Serial{Epoch{UINT64_MAX}, UINT64_MAX});
   pb::LedgerRoot root;
   root.set_epoch(UINT64_MAX);
-  name_machine(root, {}, {MachineId{1}, false, BootId{1}});
+  name_machine(root, {}, {.machine = {MachineId{1}, false, BootId{1}}});
   pb::LedgerHead& head = *root.mutable_head();
   *head.mutable_counter() =
       encode(CommitCounter{UINT32_MAX, UINT64_MAX, MachineId{1}, UINT32_MAX, UINT64_MAX});

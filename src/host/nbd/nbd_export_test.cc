@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 #include <libnbd.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 #include <map>
 #include <mutex>
@@ -30,6 +32,10 @@ struct MapSpace final : SwapSpace, DirectReader, BatchWriter, ReadHints {
     ++swap_ins;
     co_await loop.yield();
     if (need == Need::prefetch && verify_time > 0s) co_await loop.sleep(verify_time);
+    if (device_time > 0s) {
+      device_busy_until = std::max(device_busy_until, loop.now()) + device_time;
+      co_await loop.sleep(device_busy_until - loop.now());
+    }
     while (unreachable.contains(page)) co_await released.wait();
     if (lost.contains(page)) co_return fail(Code::lost);
     co_return SwappedIn{.contents = pages.contains(page) ? pages[page] : PackedPage()};
@@ -113,6 +119,8 @@ struct MapSpace final : SwapSpace, DirectReader, BatchWriter, ReadHints {
   mutable std::mutex mutex;  // The VM's thread reads those, and `unreachable`.
   std::atomic<bool> reports_unreachable = true;
   Duration verify_time{};
+  Duration device_time{};  // For each swap-in in turn, even one that is cancelled.
+  Time device_busy_until;
   uint64_t swap_ins = 0;
   Signal released;
   Histogram swap_out_latency;
@@ -193,6 +201,27 @@ TEST_F(NbdExportTest, AnswersToItsNameOrNoneInEitherHandshake) {
     EXPECT_EQ(nbd_get_size(Client(loop, socket, "", handshake).nbd()), 64 << 20);
     EXPECT_EQ(nbd_aio_is_ready(Client(loop, socket, "vm1", handshake).nbd()), 0);
   }
+}
+
+TEST_F(NbdExportTest, AtTheLimitAClosedConnectionCanBeReplacedAtOnce) {
+  // A Client would wait for ever if the server hung up before its greeting.
+  const auto is_greeted = [this] {
+    const Fd raw(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0));
+    sockaddr_un address{.sun_family = AF_UNIX};
+    socket.copy(address.sun_path, sizeof(address.sun_path) - 1);
+    EXPECT_EQ(::connect(raw.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)), 0);
+    char first = 0;
+    while (::recv(raw.get(), &first, 1, 0) < 0 && errno == EAGAIN) client.step();
+    return first != 0;
+  };
+  std::list<Client> others;
+  while (others.size() + 1 < NbdExport::kMaxSessions) others.emplace_back(loop, socket);
+  for (int i = 0; i < 100; ++i) {
+    others.pop_front();
+    ASSERT_TRUE(is_greeted()) << i;
+    others.emplace_back(loop, socket);
+  }
+  EXPECT_FALSE(is_greeted());
 }
 
 TEST_F(NbdExportTest, AClientKeepsAGuestOutAndAGuestAllClients) {
@@ -480,6 +509,14 @@ TEST_F(NbdExportTest, ASlowReadThatMakesProgressIsNotStartedAgain) {
   space.verify_time = 20ms;  // For each of 128 chunks, which is longer than a stuck read is given.
   EXPECT_EQ(client.finish(client.send_read(0, 8 * kMiB)), 0);
   EXPECT_EQ(space.swap_ins, 2 * (8 * kMiB / kPageSize)) << "once to verify, and once to send";
+}
+
+TEST_F(NbdExportTest, NorIsOneThatQueuesForASlowDevice) {
+  space.device_time = 30ms;
+  std::vector<int64_t> reads;
+  while (reads.size() < 100) reads.push_back(client.send_read(reads.size() * kPageSize, kPageSize));
+  for (const int64_t read : reads) EXPECT_EQ(client.finish(read), 0);
+  EXPECT_EQ(space.swap_ins, reads.size());
 }
 
 TEST_F(NbdExportTest, EndsItsTasksWhenDestroyed) {

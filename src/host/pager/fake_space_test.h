@@ -125,6 +125,7 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   void record_as_memory() override { vm.set_is_memory(true); }
   std::optional<uint32_t> holder_user() const override { return {}; }
   void record_holder_user(std::optional<uint32_t>) override {}
+  bool has_surplus() const override { return false; }
   void note_guest_checks_versions() override {}
   bool accept_guest(GuestClaim noted) override {
     if (noted.guest == guest_) return true;

@@ -13,10 +13,10 @@ namespace tierswap {
 
 // A guest that keeps its own descriptors, and can misuse them.
 struct RawGuest {
-  explicit RawGuest(uint32_t pages)
+  explicit RawGuest(uint32_t pages, void* address = nullptr)
       : memory(create_memfd("test", pages * kPageSize).value()),
         pager_state(create_memfd("test", attach::pager_state_bytes(pages)).value()),
-        mapping(Mapping::of(memory, pages * kPageSize).value()),
+        mapping(Mapping::of(memory, pages * kPageSize, address).value()),
         hello{.address = mapping.address(), .pages = pages, .resident_limit = pages / 4},
         faults(Userfaultfd::create({hello.address, pages}, false).value()),
         descriptors{memory.get(), faults.fd(), pager_state.get()} {}

@@ -57,5 +57,22 @@ TEST(WritePacer, ALongQueueIsServedInOrderAndNotWokenInVain) {
   EXPECT_LT(attempts, 3000);
 }
 
+TEST(WritePacer, VmsTakeTurnsWhenPacingEnds) {
+  sim::World world(1);
+  WritePacer pacer(world.loop);
+  std::vector<VmId> served;
+  const auto write = [](WritePacer& it, VmId vm, std::vector<VmId>& order) -> Task<> {
+    co_await it.wait(vm);
+    order.push_back(vm);
+  };
+  Scope writes;
+  for (int number = 0; number < 1000; ++number) writes.spawn(write(pacer, VmId{1}, served));
+  writes.spawn(write(pacer, VmId{2}, served));
+  pacer.release();
+  world.run_for(1s);
+  ASSERT_EQ(served.size(), 1001);
+  EXPECT_EQ(served[1], VmId{2});
+}
+
 }  // namespace
 }  // namespace tierswap

@@ -66,6 +66,16 @@ class TestPool {
     const pb::PoolMember member = world.run(registry.pool_members())->at(n);
     ensure(world.run(registry.put_draining(member)).has_value(), "the registry is up");
   }
+  // While this is set, no node asks another for a release, so their copies can differ.
+  void keep_releases_apart(bool is_set) {
+    const auto ask_for_none = [](bool is_reply, Bytes& message) {
+      pb::Request request;
+      if (is_reply || !request.ParseFromString(message) || !request.has_replica_query()) return;
+      request.mutable_replica_query()->clear_needed_slots();
+      message = request.SerializeAsString();
+    };
+    for (Node& node : nodes) node.computer.port.tamper = is_set ? +ask_for_none : nullptr;
+  }
 
   pb::PoolNodeStatus status(uint32_t n) const { return nodes[n].running->status(); }
   uint64_t total(uint64_t (pb::PoolNodeStatus::*figure)() const) const {

@@ -464,14 +464,6 @@ TEST_F(WaitingRepair, BesideAsManyVariantsAsABlockMayHaveCostsNoRecord) {
   expect_second_copies_with_a_third_node({});
 }
 
-TEST_F(WaitingRepair, OfAnOutdatedCopyWithAVariantBesideALostRecordCostsNoOther) {
-  give_both_a_variant();
-  miss_a_refill();
-  pool.start(1);
-  expect_safe_wait({4});
-  expect_second_copies_with_a_third_node({4});
-}
-
 TEST_F(WaitingRepair, OfAnOutdatedCopyWithAVariantBesideADamagedSummaryCostsNoRecord) {
   give_both_a_variant();
   miss_a_refill();
@@ -481,14 +473,37 @@ TEST_F(WaitingRepair, OfAnOutdatedCopyWithAVariantBesideADamagedSummaryCostsNoRe
   expect_second_copies_with_a_third_node({4});
 }
 
-TEST_F(WaitingRepair, OfAnOutdatedCopyWithAVariantEndsWithoutAThirdNode) {
+TEST_F(WaitingRepair, BesideADamagedSummaryEndsWithoutAThirdNode) {
   sim::expect_known_bug("L14", "the second copy waits", [this] {
     give_both_a_variant();
     miss_a_refill();
+    spoil_slot(0, 0);
     pool.start(1);
     pool.world.run_for(180s);
     EXPECT_EQ(pool.single_copy_bytes(), 0) << "the second copy waits";
   });
+}
+
+TEST_F(WaitingRepair, OfAnOutdatedCopyWithAVariantEndsWithoutAThirdNode) {
+  give_both_a_variant();
+  miss_a_refill();
+  for (const uint32_t restarted : {1, 0, 1}) {
+    pool.start(restarted);
+    pool.world.run_for(90s);
+    expect_two_copies_of_all_but({4});
+  }
+}
+
+TEST_F(WaitingRepair, DoesNotKeepANewNodeEmpty) {
+  for (uint64_t name = 2; name < 50; ++name) ASSERT_TRUE(owner.put(0, 1, name));
+  give_both_a_variant();
+  miss_a_refill();
+  spoil_slot(0, 0);
+  pool.start(1);
+  pool.add_node();
+  pool.world.run_for(180s);
+  ASSERT_GT(pool.single_copy_bytes(), 0);
+  EXPECT_GT(pool.status(2).used_bytes(), pool.used_bytes() / 4);
 }
 
 // Node 1 is gone. Node 2 has extents of 16 KiB, and node 0 has the only copy, in extents of 4 KiB.

@@ -15,6 +15,7 @@ struct Packing : testing::Test {
   static constexpr uint64_t kFirstBallast = 100;
 
   Packing() {
+    pool.keep_releases_apart(true);
     while (records.size() < kSlots)
       records.push_back(TestOwner::contents(records.size(), kRecordBytes));
     pb::Request request;
@@ -67,16 +68,33 @@ struct Packing : testing::Test {
     for (size_t at = all.find(bytes); at != Bytes::npos; at = all.find(bytes, at + 1))
       disk.spoil(block_of(at), kBlockSize, sim::Damage::garbage);
   }
-  Result<> refill(uint32_t slot) {
-    records[slot] = TestOwner::contents(1000 + slot, kRecordBytes);
+  // The other node stays down, so the ballast's host carries its puts.
+  void pack_alone(uint32_t n) {
+    pool.start(n);
+    keep_every(2, n);
+    pb::Request request;
+    request.mutable_relay()->set_other(1 - n);
+    pb::PutSegment& put = *request.mutable_put_segment() = put_of(image());
+    uint64_t count = kFirstBallast;
+    do {
+      *put.mutable_name() = encode(TestOwner::name(++count));
+    } while (outcome(neighbour.call(n, request)));
+    pool.world.run_for(20s);
+    for (; count > kFirstBallast; --count) neighbour.drop(n, count);
+    ASSERT_LT(used(n), whole);
+    pool.kill(n);
+  }
+  Result<> refill(uint32_t slot, uint32_t count = 1) {
+    for (uint32_t each = slot; each < slot + count; ++each)
+      records[each] = TestOwner::contents(1000 + each, kRecordBytes);
     const Bytes refilled = image();
     pb::Request request;
     pb::RefillSegment& refill = *request.mutable_refill_segment();
     *refill.mutable_name() = encode(TestOwner::name(1));
     *refill.mutable_generation() = encode(TestOwner::name((next_count += 2) - 1));
     for (const ByteRange range :
-         {ByteRange{uint64_t{slot} * kRecordBytes, kRecordBytes},
-          ByteRange{kSlots * kRecordBytes + summary_bytes(slot), summary_bytes(1)}}) {
+         {ByteRange{uint64_t{slot} * kRecordBytes, uint64_t{count} * kRecordBytes},
+          ByteRange{kSlots * kRecordBytes + summary_bytes(slot), summary_bytes(count)}}) {
       refill.add_offsets(range.offset);
       refill.add_lengths(range.length);
       *refill.mutable_data() += refilled.substr(range.offset, range.length);
@@ -181,6 +199,20 @@ TEST_F(Packing, KeepsTheWholeCopyIfTheNewOneReadsWrong) {
   EXPECT_TRUE(serves_every(1, 0));
 }
 
+TEST_F(Packing, OutlastsTheRetirementOfTheCopysOwner) {
+  for (uint64_t count = kFirstBallast; neighbour.put(0, 1, count);) ++count;
+  pool.world.run_for(1s);
+  const uint64_t before = used(0);
+  pool.nodes[0].computer.disk.read_latency = 4s;
+  keep_every(2, 0);
+  ASSERT_TRUE(pool.world.run_until([&] { return used(0) > before; }, 60s));
+  sim::Computer admin(pool.world, "admin");
+  Registry registry(admin.etcd);
+  ASSERT_TRUE(pool.world.run(registry.put_retirement("host/0")));
+  pool.world.run_for(20s);
+  EXPECT_EQ(used(0), before - whole);
+}
+
 TEST_F(Packing, ACopyMayOmitOnlyWhatItsOwnerHasReleased) {
   pool.kill(0);
   owner.drop(1, 1);
@@ -192,6 +224,36 @@ TEST_F(Packing, ACopyMayOmitOnlyWhatItsOwnerHasReleased) {
   EXPECT_FALSE(owner.release(1, neighbour.sign_release(1, every(2))));
   EXPECT_TRUE(offer_without(1, owner.sign_release(1, every(2))));
 }
+
+// Node 1 has missed a refill. Node 0 has lost one of its two new records, and an earlier one. The
+// parameter says which of them has packed its copy.
+struct PackedBesideAMissedRefill : Packing, testing::WithParamInterface<uint32_t> {};
+
+TEST_P(PackedBesideAMissedRefill, TheOtherRecordsGetTwoCopies) {
+  pool.world.run_for(1s);
+  sim::Image before = pool.nodes[1].computer.disk.durable();
+  ASSERT_TRUE(refill(4, 3));
+  pool.kill(0);
+  pool.replace_disk(1, std::move(before));
+  const uint32_t packed = GetParam();
+  pack_alone(packed);
+  for (const uint32_t slot : {4, 20}) {
+    sim::Disk& disk = pool.nodes[0].computer.disk;
+    const Bytes all = disk.durable().read(0, disk.size());
+    const ByteView start = ByteView(records[slot]).substr(0, 64);
+    for (size_t at = all.find(start); at != Bytes::npos; at = all.find(start, at + 1))
+      disk.flip_bit(at);
+  }
+  for (const uint32_t n : {0, 1}) pool.start(n);
+  pool.world.run_for(90s);
+  EXPECT_EQ(pool.single_copy_bytes(), 0);
+  pool.replace_disk(0);
+  for (uint32_t slot = 0; slot < kSlots; slot += 2)
+    EXPECT_EQ(owner.read(1, 1, slot * kRecordBytes, kRecordBytes) == records[slot], slot != 4)
+        << slot;
+}
+
+INSTANTIATE_TEST_SUITE_P(Either, PackedBesideAMissedRefill, testing::Values(0U, 1U));
 
 // Node 0 keeps every fourth record. The parameters say which node 1 keeps, and whether the segment
 // has been refilled.

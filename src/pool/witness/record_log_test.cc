@@ -188,6 +188,40 @@ TEST_F(LoggedRecord, IsMissedAfterARebootIfItIsLongAndALaterSectorIsDamaged) {
   expect_other_ids_after_a_start();
 }
 
+TEST_F(LoggedRecord, IsNotSuspectedInABadBlockWhereNoNextBatchCouldBegin) {
+  const uint64_t last = send_to_the_log_alone();
+  node.lose_power();
+  node.disk.make_unreadable(last + 2 * kBlockSize);
+  pool.start(0);
+  EXPECT_TRUE(has_everything());
+}
+
+TEST_F(LoggedRecord, IsFoundOrMissedWhicheverBlocksGoBad) {
+  sim::Random& random = pool.world.random();
+  std::set<uint64_t> blocks;
+  int unchanged = 0;
+  for (int round = 0; round < 300; ++round) {
+    const uint64_t disk = owner.read_ledger(0).witness().disk();
+    replace_catalog();
+    for (uint64_t folds = random.below(8); folds > 0; --folds) {
+      pool.world.run_for(1s);
+      for (uint64_t left = random.below(4); left > 0; --left)
+        blocks.insert(send_to_the_log_alone());
+    }
+    node.lose_power();
+    for (const double share = random.one_of({0.1, 0.5}); const uint64_t block : blocks) {
+      if (random.chance(share)) node.disk.spoil(block, kBlockSize, sim::Damage::zeros);
+    }
+    pool.start(0);
+    if (const pb::LedgerCopy copy = owner.read_ledger(0); copy.witness().disk() == disk) {
+      ASSERT_EQ(copy.head().number().count(), number);
+      ++unchanged;
+    }
+    pool.world.run_for(1s);
+  }
+  EXPECT_GT(unchanged, 100);
+}
+
 TEST(UnsealedRing, StillYieldsItsBatches) {
   pb::LoggedRecords batch;
   batch.add_records(Bytes(1000, 'r'));

@@ -9,7 +9,7 @@ CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-
 NINJA := ninja $(if $(JOBS),-j$(JOBS))
 
 .PHONY: all demo demo-vm bench-live live-programs deb clean format lint fingerprints
-.PHONY: test test-all test-kernels upgrade-test audit campaign tsan fuzz
+.PHONY: test test-quick test-all soak test-kernels upgrade-test audit campaign tsan fuzz
 .PHONY: test-programs sanitized threads releases guest kernels packages guest-packages test-packages kernel-packages
 
 all: $(BUILD)/build.ninja
@@ -36,6 +36,14 @@ live-programs: $(BUILD)/build.ninja
 test: test-programs
 	@BUILD=$(BUILD) tools/run-tests $(ONLY)
 
+# For use before each merge.
+test-quick: test-programs
+	@BUILD=$(BUILD) tools/run-tests --quick $(ONLY)
+
+# Runs each test of processes that ONLY names ten times, while its client and its daemons are stopped at random.
+soak: test-programs
+	@BUILD=$(BUILD) tools/run-tests --soak $(ONLY)
+
 # Also the jobs that are too slow for every change.
 test-all: test-programs
 	@BUILD=$(BUILD) tools/run-tests --all $(ONLY)
@@ -46,7 +54,7 @@ test-kernels: test-programs kernels
 test-programs: $(BUILD)/build.ninja guest test-packages
 	$(NINJA) -C $(BUILD) tierswap tierswap-lab unit_tests live-programs
 
-# tools/run-tests makes these three while the first tests run.
+# tools/run-tests makes these three, if a chosen job needs them.
 sanitized: $(SANITIZED)/build.ninja
 	$(NINJA) -C $(SANITIZED) tierswap tierswap-lab unit_tests fuzzers
 

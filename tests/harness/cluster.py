@@ -9,6 +9,7 @@ from pathlib import Path
 
 from tests.harness.node import Node, copy_folder
 from tests.harness.processes import PATIENCE_S, TIERSWAP, Pid, is_running, tierswap, wait_until
+from tests.harness.scratch import discard
 
 
 class Cluster:
@@ -37,7 +38,7 @@ class Cluster:
 
     def __exit__(self, *_):
         self.stop()
-        shutil.rmtree(self.scratch, ignore_errors=True)
+        discard(self.scratch)
 
     def start(self):
         manifest, log = self.dir / "cluster.json", self.scratch / "up.log"

@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from queue import SimpleQueue
 
-from evidence import MachineLoad, logs_in
+from evidence import MachineLoad, keep, logs_in
 
 TIMEOUT_S = 1800
 LAST_WORDS_S = 10  # For the stack trace of a job that has timed out.
@@ -91,7 +91,7 @@ def perform(job: Job, cores: list[int], sessions: set[int]) -> Outcome:
         outcome.passed, outcome.skipped = len(re.findall(job.wording.passes, output)), re.findall(job.wording.skips, output)
     if process.returncode:
         outcome.failed = max(1, len(re.findall(job.wording.failures, output))) if job.wording else 1
-        outcome.report = f"FAILED  {summary}\n{output[-8000:]}{logs_in(folder)}\n{load.since_then()}\nIts files are kept in {folder}"
+        outcome.report = f"FAILED  {summary}\n{output[-8000:]}{logs_in(folder)}\n{load.since_then()}\n{keep(folder)}"
         return outcome
     if outcome.skipped and not outcome.passed:
         outcome.report = f"skipped {summary}"

@@ -5,6 +5,7 @@
 #include "bench/parts/merge.h"
 #include "bench/parts/part.h"
 #include "bench/primitives.h"
+#include "bench/start_time.h"
 #include "cli/cluster/init_options.h"
 #include "commands/bench_fleet.h"
 #include "commands/output_file.h"
@@ -152,6 +153,7 @@ void add_part_options(CLI::App& command, Arguments& arguments) {
             ->check(ends_in_zst)}) {
     part->needs(needed->needs(part));
   }
+  add("--cue", options.cue, "FILE", kCueHelp)->needs(part);
   add("--history-dir", options.history_folder, "DIR",
       "Keep histories here, to check them after a crash")
       ->needs(part);

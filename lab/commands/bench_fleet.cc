@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "bench/start_time.h"
 #include "commands/output_file.h"
 #include "fleet/fleet_record.h"
 #include "fleet/local_fleet.h"
@@ -82,6 +83,7 @@ void add_part_options(CLI::App& command, Arguments& arguments) {
             ->type_name("FILE")}) {
     machine->needs(needed->needs(machine));
   }
+  group.add_option("--cue", part.cue, kCueHelp)->type_name("FILE")->needs(machine);
   for (const char* local :
        {"--hosts", "--pool-nodes", "--pool-node-nvm", "--pool-cores", "--kill-at"})
     machine->excludes(command.get_option(local));

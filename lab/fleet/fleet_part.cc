@@ -87,7 +87,7 @@ Result<FleetReport> run_fleet_part(FleetOptions options, const FleetPart& part) 
 
   Console console;
   share->await_start = [&] {
-    return sleep_until_start(on_own_clock(part.start_at), part.machine,
+    return sleep_until_start(on_own_clock(part.start_at), part.cue, part.machine,
                              std::bind_front(&Console::progress, &console));
   };
   const auto folder = make_fleet_folder(options, console);

@@ -14,7 +14,8 @@ Result<> init_fleet(InitOptions init, FleetOptions options);
 struct FleetPart {
   std::string machine;  // As `init` was given it, without a port.
   std::filesystem::path cluster;
-  uint64_t start_at = 0;  // Of the warm-up, in Unix time.
+  uint64_t start_at = 0;      // Of the warm-up, in Unix time.
+  std::filesystem::path cue;  // May be empty; see bench/start_time.h.
   std::filesystem::path record;
 };
 

@@ -12,7 +12,8 @@ inline const std::string kPoolPart = "pool";
 struct PartOptions {
   std::string name;  // "host/N", run on that host's machine, or kPoolPart, run anywhere.
   std::filesystem::path cluster;
-  uint64_t start_at = 0;  // Unix time.
+  uint64_t start_at = 0;      // Unix time.
+  std::filesystem::path cue;  // May be empty; see start_time.h.
   std::filesystem::path record;
   // Where the guests' histories are kept as they are made; may be empty. A part that finds there
   // those of guests that died with their machine does not run again. It reads back their disks.

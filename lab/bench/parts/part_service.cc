@@ -114,7 +114,8 @@ Result<> PartService::prepare_for(RunClock::Stage stage) {
 }
 
 Result<> PartService::await_start() {
-  const Result<> started = sleep_until_start(start_, options_.name, context_.progress);
+  const Result<> started =
+      sleep_until_start(start_, options_.cue, options_.name, context_.progress);
   if (started) observer_->start_sampling();
   return started;
 }

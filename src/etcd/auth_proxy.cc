@@ -129,7 +129,8 @@ Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& confi
                                  .socket = kEtcdSocket,
                                  .relays = is_relayed,
                                  .confirms = std::bind_front(&AnswerCheck::confirms, &answers),
-                                 .trusts = is_trusted});
+                                 .trusts = is_trusted,
+                                 .answer_timeout = config.answer_timeout_s * 1s});
   if (!proxy) return fail(proxy);
   opened->proxy_ = std::move(*proxy);
   opened->begin_any_pending_era();

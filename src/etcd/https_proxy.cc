@@ -148,7 +148,7 @@ awaitable<void> filter_requests(const ProxyState& state, std::string caller, Loa
         response = {http::status::service_unavailable, 11, "no other member confirms its answer"};
     }
     response.prepare_payload();
-    client.next_layer().expires_after(tuning::kProxyIoTimeout);
+    client.next_layer().expires_after(state.rules.answer_timeout);
     co_await http::async_write(client, response, use_awaitable);
   }
 }

@@ -6,6 +6,7 @@
 #include <boost/asio/awaitable.hpp>
 #include <variant>
 
+#include "etcd/tuning.h"
 #include "io/linux/https_client.h"
 
 namespace tierswap {
@@ -32,6 +33,7 @@ struct ProxyRules {
   std::function<boost::asio::awaitable<bool>(const Request&, const std::string& answer)> confirms{};
   // Every other caller's connections, and the size and rate of its requests, are limited.
   std::function<bool(const std::string& caller)> trusts = [](const std::string&) { return true; };
+  Duration answer_timeout = tuning::kProxyIoTimeout;  // For the caller to read one.
 };
 
 class HttpsProxy {

@@ -12,6 +12,7 @@ inline constexpr std::string_view kNewClusterText = "This member may start a new
 struct EtcdMemberConfig : NodeConfig {
   std::vector<std::string> peers;
   std::filesystem::path first_start;
+  uint32_t answer_timeout_s = 10;
 };
 
 Settings settings_of(EtcdMemberConfig& config);

@@ -90,11 +90,12 @@ Task<bool> AnswerCheck::check(const ProxyRules::Request& request, std::string an
     const size_t member = (first + asked) % members_.size();
     asking.spawn(ask(member, poll));
     // One that answers other polls is only busy, and asking the next would add to etcd's load.
-    uint64_t answers = 0;
-    do {
-      answers = answers_[member];
+    // A sole member may have answered already, and nothing would then end the wait.
+    for (bool is_busy = true; is_busy && !poll.is_confirmed && asking.size() > 0;) {
+      const uint64_t answers = answers_[member];
       co_await poll.answered.wait_for(tuning::kEtcdConfirmationHedgeDelay);
-    } while (!poll.is_confirmed && asking.size() > 0 && answers_[member] > answers);
+      is_busy = answers_[member] > answers;
+    }
   }
   while (!poll.is_confirmed && asking.size() > 0) co_await poll.answered.wait();
   co_return poll.is_confirmed;

@@ -14,6 +14,7 @@ namespace {
 
 // About what a synced write to a fast device takes.
 constexpr Duration kSyncTime = 100us;
+constexpr Duration kAdmissionRetryDelay = 100ms;
 
 }  // namespace
 
@@ -80,6 +81,11 @@ Task<Result<>> EmulatedHost::start(const RunClock& clock) {
     spec.set_size_bytes(shape_.vm_pages() * kPageSize);
     spec.set_quota_bytes(spec.size_bytes());
     done = co_await shard_->add_vm(spec);
+    if (failed_with(done, Code::unreachable)) {  // The run ends if that lasts.
+      co_await loop_.sleep(kAdmissionRetryDelay);
+      done = {};
+      continue;
+    }
     if (done && !has_swap_disks_) vms_.back().attach_memory_guest();
   }
   co_return done;

@@ -9,13 +9,13 @@
 namespace tierswap {
 
 // Shown by `--version`, `status` and the metrics. CHANGELOG.md has a section for each release.
-inline constexpr const char* kRelease = "0.3.0";
+inline constexpr const char* kRelease = "0.4.0";
 // The only release whose etcd members do not name it in their answers.
 inline constexpr const char* kFirstRelease = "0.1.0";
 
 // Messages between nodes. A node offers every version in this range, and the newest that both ends
 // know is used.
-inline constexpr uint32_t kProtocolVersion = 7;
+inline constexpr uint32_t kProtocolVersion = 8;
 inline constexpr uint32_t kOldestProtocolVersion = 6;
 
 // Records in etcd. Each one carries the version that wrote it, and the oldest that may read it.

@@ -8,7 +8,7 @@ from tests.harness.processes import ROOT, TIERSWAP, run
 
 
 class ToAndFro(MemberDiskTest):
-    release = "0.2.0"
+    release = "0.3.0"
 
     def setUp(self) -> None:
         self.earlier = run(ROOT / "tools/build-revision", Path(TIERSWAP).parent, self.release, timeout=None).stdout.strip()
@@ -30,6 +30,10 @@ class ToAndFro(MemberDiskTest):
 
     def test_three_members_in_turn(self) -> None:
         self.play(3)
+
+
+class FromTheSecondRelease(ToAndFro):
+    release = "0.2.0"
 
 
 class FromTheFirstRelease(ToAndFro):

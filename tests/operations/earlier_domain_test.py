@@ -7,7 +7,7 @@ from tests.harness.bare_guests import RESUMING, UUID, Domain, dimm
 from tests.harness.known_bugs import known_bug
 from tests.harness.processes import wait_until
 from tests.hypervisors.divided_ram_test import DimmTest
-from tests.operations.last_release_test import FIRST_RELEASE, UpgradeTest
+from tests.operations.last_release_test import FIRST_RELEASE, SECOND_RELEASE, UpgradeTest
 
 
 class EarlierDomainTest(UpgradeTest, DimmTest):
@@ -57,6 +57,10 @@ class OfTheLastRelease(EarlierDomainTest):
         self.cluster.wait_healthy()
         self.boot("web", *UUID, *RESUMING, host=1)
         self.assertEqual(self.limits("web@1")["weight"], 4, "it runs without its weight")
+
+
+class OfTheSecondRelease(OfTheLastRelease):
+    release = SECOND_RELEASE
 
 
 if __name__ == "__main__":

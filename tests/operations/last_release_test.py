@@ -26,7 +26,7 @@ from tests.operations.upgrade_test import PAGES, Load, WaitingDisk
 
 TIERS = ("dram_bytes", "local_bytes", "pool_bytes")
 ORDER = ("etcd", "pool", "host")  # Of starting, as in CHANGELOG.md.
-FIRST_RELEASE, LAST_RELEASE = "0.1.0", "0.2.0"
+FIRST_RELEASE, SECOND_RELEASE, LAST_RELEASE = "0.1.0", "0.2.0", "0.3.0"
 
 
 def release_of(program: str) -> str:
@@ -126,6 +126,10 @@ class RunningGuests(UpgradeTest):
         work.result(5 * PATIENCE_S)
         self.assertFalse({"REFUSALS", "PAGES_LOST", "CORRUPTION"} & {problem["code"] for problem in self.cluster.status()["problems"]})
         self.assertIn("memory", self.cluster.command("vm", "ls").stdout)
+
+
+class RunningGuestsOfTheSecondRelease(RunningGuests):
+    release = SECOND_RELEASE
 
 
 class RunningGuestsOfTheFirstRelease(RunningGuests):
@@ -234,6 +238,10 @@ class StoredPages(UpgradeTest):
         self.vouch_for_the_earlier_catalog()
         self.wait_whole()
         self.assertGreaterEqual(self.readable_pages(), in_pool // 2, "the catalog lags, but not that far")
+
+
+class StoredPagesOfTheSecondRelease(StoredPages):
+    release = SECOND_RELEASE
 
 
 class StoredPagesOfTheFirstRelease(StoredPages):

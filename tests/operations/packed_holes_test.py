@@ -1,4 +1,4 @@
-"""A pool node of the last release gets a packed copy's omissions as holes. That must hold up no drain."""
+"""A pool node of release 0.2.0 gets a packed copy's omissions as holes. That must hold up no drain."""
 
 import contextlib
 import random
@@ -14,6 +14,8 @@ PAGES, RUN = 4608, 64
 
 
 class OmissionsAsHoles(last_release_test.UpgradeTest):
+    release = last_release_test.SECOND_RELEASE
+
     def setUp(self) -> None:
         """The host stops. pool/0 and pool/2 pack its copies while pool/1 is down, and that returns with an empty disk."""
         self.cluster = self.enterContext(Cluster(program=self.earlier, etcd_nodes=1, pool_nodes=3,

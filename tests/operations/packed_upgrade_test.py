@@ -1,4 +1,4 @@
-"""Packed copies get their second copy on a pool node of the last release too."""
+"""Packed copies get their second copy on a pool node of an earlier release too."""
 
 import contextlib
 import random
@@ -14,6 +14,8 @@ PAGES, RUN = 4608, 64
 
 
 class PackedCopies(last_release_test.UpgradeTest):
+    release = last_release_test.SECOND_RELEASE
+
     def single_copy_bytes(self) -> int:
         return int(self.cluster.status()["pool"]["single_copy_bytes"])
 
@@ -46,3 +48,7 @@ class PackedCopies(last_release_test.UpgradeTest):
         with contextlib.suppress(AssertionError):
             wait_until(lambda: self.single_copy_bytes() == 0, "repair", 20)
         self.assertEqual(self.single_copy_bytes(), 0, "pages have no second copy")
+
+
+class OnTheLastRelease(PackedCopies):
+    release = last_release_test.LAST_RELEASE

@@ -211,11 +211,8 @@ void MoveToADeadNode::TestBody() {
   const uint64_t at_first = bytes_said_to_be_unreachable();
   const std::string said = refusal_for(added, false);
   world.run_for(60s);
-  const uint64_t loss = bytes_said_to_be_unreachable();
-  was_unknown_at_first = at_first < loss;
-  EXPECT_TRUE(said.contains(loss == 0 ? "No host that answered has a page without a copy"
-                                      : format_size(loss) + " of host/0"))
-      << said;
+  was_unknown_at_first = at_first < bytes_said_to_be_unreachable();
+  EXPECT_TRUE(said.contains(format_size(bytes_said_to_be_unreachable()) + " of host/0")) << said;
 }
 
 // One of the host's regular inventories may happen to follow the last move.

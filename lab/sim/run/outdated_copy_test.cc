@@ -56,7 +56,7 @@ void AfterRefills::leave_each_copy_a_record_of_its_own(int& played) {
   std::erase_if(refilled, [&](PageNo page) {
     return place_of(page).offset() % kBlockSize < kSectorSize || copies_of(page).size() > 2;
   });
-  if (refilled.empty()) return;
+  ASSERT_FALSE(refilled.empty());
   const auto copies = copies_of(refilled.front());
   ASSERT_EQ(copies.size(), 2);
   const SegmentHandle segment = place_of(refilled.front()).segment();

@@ -56,7 +56,7 @@ struct FirstDemotion : SwapDisks {
 
   void fill_and_kill_pool_once(const std::function<bool()>& is_due) {
     Writes filling(cluster, disk, pages, kSmall);
-    for (const Time end = world.now() + 120s; !is_due() && world.now() < end;) world.run_for(1ms);
+    for (const Time end = world.now() + 60s; !is_due() && world.now() < end;) world.run_for(1ms);
     ASSERT_TRUE(is_due());
     world.run_for(100ms);
     for (PoolServer* node : cluster.pool()) node->kill();

@@ -2,22 +2,20 @@
 
 import json
 import subprocess
-import tempfile
 import time
 import unittest
-from pathlib import Path
 
 from tests.harness.processes import PATIENCE_S, TIERSWAP, tierswap, wait_until
+from tests.harness.scratch import scratch_folder
 from tests.lab import parts_test
 
 HOSTS = 3
-SECONDS = 6
-LEAD_S = 40  # For every part to fill its hosts, on a busy machine too.
+SECONDS = 30  # Longer than any stall of `make soak`, so that some work falls within it.
 
 
 class FleetParts(unittest.TestCase):
     def setUp(self) -> None:
-        self.scratch = Path(self.enterContext(tempfile.TemporaryDirectory(dir="/var/tmp")))
+        self.scratch = self.enterContext(scratch_folder())
         self.cluster = self.scratch / "cluster"
         etcd, pool, hosts = ([parts_test.free_machine() for _ in range(count)] for count in (1, 3, 2))
         tierswap(
@@ -42,21 +40,29 @@ class FleetParts(unittest.TestCase):
     def part(self, machine: str, start_at: int) -> list[str]:
         return [
             "bench", "fleet", "--warmup", "0", "--seconds", str(SECONDS), "--cluster", str(self.cluster), "--part", machine,
-            "--start-at", str(start_at), "--record", str(self.scratch / machine), "--dir", str(self.scratch),
+            "--start-at", str(start_at), "--record", str(self.scratch / machine), "--dir", str(self.scratch), "--keep",
         ]
 
     def merge(self, machines: list[str]) -> subprocess.CompletedProcess[str]:
         records = [self.scratch / machine for machine in machines]
         return tierswap("bench", "fleet", "--json", self.scratch / "all.json", "--merge", *records, check=False)
 
+    def await_line(self, parts: dict[str, subprocess.Popen[bytes]], words: str) -> None:
+        """A part that makes no progress ends by itself."""
+        for machine, part in parts.items():
+            wait_until(lambda: words in self.log(machine) or part.poll() is not None, lambda: self.log(machine), 5 * PATIENCE_S)
+            self.assertIn(words, self.log(machine))
+
     def test_the_parts_add_up_although_a_pool_nodes_machine_dies(self) -> None:
         self.start_node("etcd-member", "etcd0")
         nodes = [self.start_node("pool-node", f"pool{number}") for number in range(3)]
-        wait_until(lambda: len(list(self.scratch.glob("run/*/lock"))) == 4, "the nodes to run")
-        start_at = int(time.time()) + LEAD_S
-        parts = {machine: self.spawn(machine, self.part(machine, start_at)) for machine in self.hosts + self.pool + self.etcd}
-        time.sleep(max(0, start_at - time.time()))
-        wait_until(lambda: "Measuring" in self.log(self.hosts[0]), lambda: self.log(self.hosts[0]))
+        wait_until(lambda: all("is serving" in self.log(f"pool{number}") for number in range(3)), "the nodes to serve")
+        start_at, cue = int(time.time()), self.scratch / "cue"
+        parts = {machine: self.spawn(machine, [*self.part(machine, start_at), "--cue", str(cue)]) for machine in self.hosts + self.pool + self.etcd}
+        self.await_line(parts, "ready, and waiting")
+        self.assertFalse(any("Measuring" in self.log(machine) for machine in parts))
+        cue.touch()
+        self.await_line(parts, "Measuring")
         nodes[0].kill()
         parts.pop(self.pool[0]).kill()
         for machine, part in parts.items():
@@ -83,6 +89,9 @@ class FleetParts(unittest.TestCase):
     def test_a_part_that_cannot_run_says_why(self) -> None:
         self.assertIn("has nothing on elsewhere", tierswap(*self.part("elsewhere", 1), check=False).stderr)
         self.assertIn("pool/1 does not run", tierswap(*self.part(self.pool[1], 1), check=False).stderr)
+        self.start_node("pool-node", "pool1")
+        wait_until(lambda: "does not run" not in tierswap(*self.part(self.pool[1], 1), check=False).stderr, "it to run")
+        self.assertIn("after the start; start later", tierswap(*self.part(self.pool[1], 1), check=False).stderr)
 
 
 if __name__ == "__main__":

@@ -2,22 +2,21 @@
 
 import json
 import random
+import re
 import shutil
 import socket
 import subprocess
-import tempfile
 import time
 import unittest
-from pathlib import Path
 
 from tests.harness.processes import PATIENCE_S, ROOT, TIERSWAP, tierswap, wait_until
+from tests.harness.scratch import scratch_folder
 from tests.lab.bench_test import SMALL
 
 NODES = {"etcd": ("etcd-member", 1), "pool": ("pool-node", 3), "host": ("host", 2)}
 PARTS = ("host/0", "host/1", "pool")
 POWER_LOSS = '[[faults]]\nat_s = 4\ndo = "kill"\ntarget = "host/1"\nfor_s = 1\n'
 ENDLESS_S = 3600
-LEAD_S = 15  # For every part to admit its guests, on a busy machine too.
 
 
 def free_machine():
@@ -29,7 +28,7 @@ def free_machine():
 
 class PartsTest(unittest.TestCase):
     def setUp(self):
-        self.scratch = Path(self.enterContext(tempfile.TemporaryDirectory(dir="/var/tmp")))
+        self.scratch = self.enterContext(scratch_folder())
         self.cluster = self.scratch / "cluster"
         self.scenario = self.scratch / "small.toml"
         self.scenario.write_text(SMALL.format(root=ROOT, duration_s=8) + POWER_LOSS)
@@ -41,11 +40,13 @@ class PartsTest(unittest.TestCase):
         )
         self.nodes = {f"{kind}/{n}": self.start_node(kind, n) for kind in NODES for n in range(NODES[kind][1])}
         wait_until(self.is_healthy, self.logs)
-        self.start_at = int(time.time()) + LEAD_S
+        self.start_at = int(time.time())
         # Host 1's guests run until the power goes, however late that is. Any that finished would free their pages.
         endless = self.scratch / "endless.toml"
         endless.write_text(SMALL.format(root=ROOT, duration_s=ENDLESS_S) + POWER_LOSS)
         self.parts = {name: self.start_part(name, endless if name == "host/1" else self.scenario) for name in PARTS}
+        wait_until(lambda: all("ready, and waiting" in self.log_of(name) for name in PARTS), self.logs)
+        (self.scratch / "cue").touch()
 
     def start(self, name, *arguments):
         with open(self.scratch / (name.replace("/", "") + ".log"), "a") as log:
@@ -57,6 +58,9 @@ class PartsTest(unittest.TestCase):
     def logs(self):
         return "".join(f"\n== {log.name}\n{log.read_text()[-700:]}" for log in sorted(self.scratch.glob("*.log")))
 
+    def log_of(self, part):
+        return (self.scratch / f"part-{part.replace('/', '')}.log").read_text()
+
     def start_node(self, kind, number):
         command = NODES[kind][0]
         return self.start(f"{kind}{number}", command, "--config", self.cluster / f"config/{kind}{number}/{command}.toml")
@@ -67,19 +71,19 @@ class PartsTest(unittest.TestCase):
     def start_part(self, name, scenario):
         return self.start(
             f"part-{name}", "bench", scenario, "--guests", "nbd", "--part", name, "--cluster", self.cluster,
-            "--start-at", self.start_at, "--record", self.record_of(name), "--history-dir", self.scratch / "ledger",
+            "--start-at", self.start_at, "--record", self.record_of(name), "--history-dir", self.scratch / "ledger", "--cue", self.scratch / "cue",
         )
 
     def is_healthy(self):
         return '"healthy": true' in tierswap("status", "--cluster", self.cluster, "--json", check=False).stdout
 
-    def is_past_warm_up(self):
-        return f"of {ENDLESS_S} s: " in (self.scratch / "part-host1.log").read_text()
+    def is_power_loss_due(self):
+        """Host 1's guests are past their warm-up, and four seconds into the scenario."""
+        return any(int(second) >= 4 for second in re.findall(rf"(\d+) of {ENDLESS_S} s: ", self.log_of("host/1")))
 
     def cut_power(self, loses_disk):
         """Host 1 dies with its guests, and starts again."""
-        time.sleep(max(0, self.start_at + 4 - time.time()))
-        wait_until(self.is_past_warm_up, self.logs)
+        wait_until(self.is_power_loss_due, self.logs)
         for process in (self.nodes["host/1"], self.parts["host/1"]):
             process.kill()
             process.wait()

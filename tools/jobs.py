@@ -74,7 +74,7 @@ def perform(job: Job, cores: list[int], sessions: set[int]) -> Outcome:
                                    env=os.environ | {"TMPDIR": str(folder), "KEEP_SCRATCH": "1"}, start_new_session=True)
         sessions.add(process.pid)
         handle = os.pidfd_open(process.pid)
-        if not select.select([handle], [], [], job.timeout_s)[0]:
+        if is_late := not select.select([handle], [], [], job.timeout_s)[0]:
             os.kill(process.pid, signal.SIGABRT)
             select.select([handle], [], [], LAST_WORDS_S)
         os.close(handle)
@@ -89,7 +89,7 @@ def perform(job: Job, cores: list[int], sessions: set[int]) -> Outcome:
     outcome = Outcome(job.name, f"ok      {summary}", passed=int(process.returncode == 0))
     if job.wording:
         outcome.passed, outcome.skipped = len(re.findall(job.wording.passes, output)), re.findall(job.wording.skips, output)
-    if process.returncode:
+    if process.returncode or is_late:
         outcome.failed = max(1, len(re.findall(job.wording.failures, output))) if job.wording else 1
         outcome.report = f"FAILED  {summary}\n{output[-8000:]}{logs_in(folder)}\n{load.since_then()}\n{keep(folder)}"
         return outcome

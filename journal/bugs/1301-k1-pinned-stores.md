@@ -20,11 +20,7 @@ So the pager protects a batch of victims, maps them, and has them moved (`host/p
 
 This closes the race, and does not narrow it: a pin may last for any time. It needs nothing of the guest, so it covers guests that earlier releases started.
 
-The daemon needs `CAP_SYS_NICE` for the move, `CAP_SYS_ADMIN` to see frames' numbers, and a kernel with NUMA. The packaged unit has both capabilities. A daemon that can neither count nor move refuses to start a QEMU with paged RAM, or to page a DIMM, and says what it lacks. Its swap disks work.
-
-## What is open
-
-**Such a daemon still has the bug** for a QEMU that was running already, and for a program that speaks the memory socket itself, as the guests of `bench` do. It logs so for each. To refuse the first would freeze guests at an upgrade, and to refuse the second would end `make demo` for all but root. No way without rights was found: see the tables here and in N1595.
+The daemon needs `CAP_SYS_NICE` for the move, `CAP_SYS_ADMIN` to see frames' numbers, and a kernel with NUMA. The packaged unit has both capabilities. A daemon that can neither count nor move [evicts nothing, and refuses new paged guests](2420-n2420-a-daemon-that-cannot-find-pins-loses-stores.md). Its swap disks work.
 
 ## Test
 
@@ -34,8 +30,6 @@ The daemon needs `CAP_SYS_NICE` for the move, `CAP_SYS_ADMIN` to see frames' num
 `test_a_daemon_that_cannot_find_pins_pages_no_qemu` covers the refusal.
 
 `PinFinderTest` holds a pin on a streamed page, which fails with the check off. It also shows that evicted pages stay bound to their NUMA node.
-
-`test_a_pin_is_found_without_any_right` in `pinned_store_test` shows what remains, and is expected to fail.
 
 ## Cost
 

@@ -16,13 +16,13 @@ The daemon reads each victim's count of references, and moves nothing (`host/pag
 
 A reference that is taken just after the count cannot store. The page is write-protected before it is counted, so a new pin for writing faults, and that cancels or outwaits the eviction. Linux's lockless pin takes its reference first and then checks the page table again, so it is either counted or backs out.
 
-The program depends on names of the kernel's fields, which libbpf looks up. So the daemon tries it first: a page must show no other reference, and then exactly one while a pipe holds it. That held on Linux 6.1 and 7.3.
+The program depends on names of the kernel's fields, which libbpf looks up. So the daemon tries it first: a page must show no other reference, and then exactly one while a pipe holds it. That held on Linux 6.1, 6.12 and 7.3. [A later review](../2423-the-count-of-references-reviewed.md) made it stricter.
 
 Each core also keeps references to the last pages that it has added or used. Those stay resident until a later try. Only a guest with under 1 MiB resident for each core could run out of victims that way. For it the lists are drained on a thread apart, for which an eviction waits 100 ms at most.
 
 ## What is open
 
-A kernel without BTF, or one whose lockdown forbids reading its memory, still has its pages moved, and so has this bug. The other choices there are to refuse paged RAM, or to lose stores.
+A kernel without BTF, or one whose lockdown forbids reading its memory, still has its pages moved, and so has this bug. `status` reports such a host as `SLOW_EVICTIONS`. The other choices there are to refuse paged RAM, or to lose stores.
 
 On paper: if such a drain for a small guest is held up for ever, the daemon goes on paging, but cannot exit until the real-time thread yields.
 

@@ -7,6 +7,7 @@
 #include "bench/primitives.h"
 #include "bench/start_time.h"
 #include "cli/cluster/init_options.h"
+#include "cli/cluster/local_cluster.h"
 #include "commands/bench_fleet.h"
 #include "commands/output_file.h"
 #include "host/placement/policy.h"
@@ -191,6 +192,8 @@ const Command kBench([](CLI::App& program) {
       ->type_name("DIR");
   command.add_flag("--keep", arguments->options.keep_data, "Leave the data and the nodes' logs");
   add_part_options(command, *arguments);
+  command.add_flag(kPinWaiverFlag, arguments->options.may_lose_pinned_stores, kPinWaiverHelp)
+      ->excludes("--part");
   add_init_command(command);
   add_intake_command(command);
   add_fleet_command(command);

@@ -116,6 +116,19 @@ constexpr ProblemKind kThrashing{
 constexpr ProblemKind kWriteBudgetSpent{
     "WRITE_BUDGET_SPENT",
     "Give those VMs more memory, or move one away, or raise the host's `write_budget`."};
+constexpr ProblemKind kNoPaging{
+    "NO_PAGING",
+    "For paged RAM, restart it with CAP_BPF and CAP_PERFMON, as root has. Swap disks work."};
+constexpr ProblemKind kGuestsUnbounded{
+    kNoPaging.code,
+    "Restart it with CAP_BPF and CAP_PERFMON, as root has, before the host runs out of memory.",
+    true};
+constexpr ProblemKind kSlowEvictions{
+    "SLOW_EVICTIONS",
+    "Give it CAP_BPF and CAP_PERFMON, on a kernel that has BTF and allows BPF. Until then, keep "
+    "busy real-time threads off this host."};
+constexpr ProblemKind kPinsIgnored{
+    "PINS_IGNORED", "Write into no guest's RAM from outside, or run this trial as root."};
 constexpr ProblemKind kStalling{"STALLING",
                                 "Fix any other problem first; then give those guests more memory."};
 constexpr ProblemKind kWear{"WEAR", "Give the host more NVM, or its busiest guests more memory."};
@@ -353,8 +366,25 @@ class ProblemFinder {
              fmt::format("{} segments could not be repaired", node.damaged_segments()));
   }
 
+  void examine_pin_search(const pb::HostStatus& host) {
+    const pb::PinSearchStatus::Way way = host.pin_search().way();
+    const std::string cause = "; its daemon " + host.pin_search().why_not_counting();
+    const auto is_paged = [](const pb::VmStatus& vm) { return vm.resident_limit_bytes() > 0; };
+    if (way == pb::PinSearchStatus::MOVING) {
+      report(kSlowEvictions, "finds pins by moving pages, which waits for every core" + cause);
+    } else if (way == pb::PinSearchStatus::WAIVED) {
+      report(kPinsIgnored, "an eviction can lose what a debugger writes into a guest" + cause);
+    } else if (way == pb::PinSearchStatus::NONE &&
+               std::ranges::any_of(host.shard().vms(), is_paged)) {
+      report(kGuestsUnbounded, "evicts nothing, so its paged guests outgrow their limits" + cause);
+    } else if (way == pb::PinSearchStatus::NONE) {
+      report(kNoPaging, "refuses paged guests, as it cannot find pins" + cause);
+    }
+  }
+
   void examine(const pb::HostStatus& host) {
     examine(host.shard());
+    examine_pin_search(host);
     const int vms = host.shard().vms_size();
     if (host.draining())
       report(kHostDraining, fmt::format("{} VM{} left", vms, vms == 1 ? "" : "s"));
@@ -424,7 +454,7 @@ std::vector<std::string> not_ready(const ClusterView& view) {
     const bool is_a_guests = problem.code == kOutOfQuota.code || problem.code == kOutOfRoom.code ||
                              problem.code == kGuestCutOff.code || problem.code == kStalled.code ||
                              problem.code == kPageUnreadable.code ||
-                             problem.code == kGuestPaused.code;
+                             problem.code == kGuestPaused.code || problem.code == kNoPaging.code;
     const bool blocks_readiness =
         (problem.critical && !is_a_guests) || problem.code == kPoolUnreachable.code;
     if (blocks_readiness && (nodes.empty() || nodes.back() != problem.node))

@@ -31,6 +31,20 @@ class HealthTest : public testing::Test {
   pb::PoolNodeStatus& node = *view.pool_nodes[0];
 };
 
+TEST_F(HealthTest, AHostThatCannotCountReferencesSaysSo) {
+  pb::PinSearchStatus& search = *view.hosts[0]->mutable_pin_search();
+  for (const auto& [way, code] : {std::pair(pb::PinSearchStatus::MOVING, "SLOW_EVICTIONS"),
+                                  std::pair(pb::PinSearchStatus::WAIVED, "PINS_IGNORED"),
+                                  std::pair(pb::PinSearchStatus::NONE, "NO_PAGING")}) {
+    search.set_way(way);
+    EXPECT_THAT(codes(), ElementsAre(code));
+    EXPECT_TRUE(healthy());
+  }
+  shard.add_vms()->set_resident_limit_bytes(kMiB);
+  EXPECT_FALSE(healthy());
+  EXPECT_THAT(not_ready(view), IsEmpty());
+}
+
 TEST_F(HealthTest, OldErrorsAreNoProblem) {
   shard.set_refused(5);
   shard.set_lost_reads(5);

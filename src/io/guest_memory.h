@@ -82,6 +82,8 @@ class GuestMemory {
   [[nodiscard]] virtual bool protect(PageRange pages) = 0;    // False if the kernel could not.
   virtual void unprotect(PageRange pages) = 0;                // Wakes them.
   virtual void wake(PageRange pages) = 0;
+  // False if every page would count as pinned. It never changes.
+  virtual bool can_evict() const { return true; }
   // Those of the protected pages that may still change, because something pinned them earlier.
   // Both lists are in order. A call can take milliseconds, however few the pages.
   virtual std::vector<PageNo> pinned(std::span<const PageNo> /*pages*/) { return {}; }

@@ -1,9 +1,11 @@
 """A real Linux guest with paged RAM, under the KVM of the kernel that runs this. It needs a processor that can nest guests."""
 
+import os
 import unittest
 
 from tests.harness.cluster import Cluster
-from tests.harness.linux_guest import KVM, LinuxGuest
+from tests.harness.debugger import CALL_BYTES, Debugger
+from tests.harness.linux_guest import KERNEL_OPTIONS, KVM, LinuxGuest
 from tests.harness.memory_guest import can_have_huge_pages, mapped_huge
 from tests.harness.processes import TIERSWAP, wait_until
 
@@ -46,6 +48,26 @@ class UnderKvm(unittest.TestCase):
             self.cluster.crash("host/0")
             guest.expect("all right")
             wait_until(lambda: 0 < self.cluster.vm("vm0")["resident_bytes"] <= 60 << 20, "the guest to shrink")
+
+    def test_a_debuggers_stores_outlast_evictions(self) -> None:
+        """It writes to a part of the RAM that the guest's kernel leaves alone."""
+        offset, size = 100 << 20, 4 * CALL_BYTES
+        options = ["-append", f"{KERNEL_OPTIONS} memmap={size}${offset}"]
+        with LinuxGuest(self.cluster.scratch, RAM_MIB, options, self.paged, accelerator=KVM) as guest:
+            guest.expect("is up")
+            debugger = Debugger(guest.pid())
+            debugger.write(offset, os.urandom(CALL_BYTES))
+            with debugger.writing_zeros(offset, CALL_BYTES):
+                for order in "churn 80", "round":
+                    guest.type(order)
+                    guest.expect("all right")
+            self.assertEqual(debugger.count_wrong_pages(offset, bytes(CALL_BYTES)), 0)
+            guest.type("round")
+            guest.expect("under way")
+            for _ in range(5):
+                debugger.write(offset, contents := os.urandom(size))
+                self.assertEqual(debugger.count_wrong_pages(offset, contents), 0)
+            guest.expect("all right")
 
     def test_every_word_is_right_while_the_daemon_is_killed(self):
         with self.guest(self.paged) as guest:

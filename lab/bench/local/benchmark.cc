@@ -32,7 +32,8 @@ Result<TestedSystem> start_tierswap(const ServiceContext& context, const BenchOp
   const auto kind = choose_guests(options.guests, console);
   if (!kind) return fail(kind);
   if (*kind == GuestKind::nbd && context.scenario.shares_memory()) return cannot_share();
-  const ClusterPlan plan = plan_that_admits(context.scenario, context.guests);
+  ClusterPlan plan = plan_that_admits(context.scenario, context.guests);
+  plan.may_lose_pinned_stores = options.may_lose_pinned_stores;
   if (plan.overbook > 1) {
     console.say(fmt::format("Overbooking quotas up to {}x, to admit every guest.", plan.overbook));
   }

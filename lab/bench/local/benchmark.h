@@ -11,6 +11,7 @@ struct BenchOptions {
   std::string peer;                 // Empty for tierswap itself.
   std::filesystem::path directory;  // Where to make the data's folder; may be empty.
   bool keep_data = false;
+  bool may_lose_pinned_stores = false;  // As in ClusterPlan.
 };
 
 // Call it before starting any thread. Broken promises are in the report; they do not fail this.

@@ -30,6 +30,9 @@ struct ClusterPlan {
   double overbook = 1;
   uint32_t threads = 0;
 
+  // Only for a local cluster, whose folder does not keep it. See PinSearch::waive().
+  bool may_lose_pinned_stores = false;
+
   // Where the node of this name ("pool/1") listens.
   std::function<std::string(const std::string& node)> ip_of = [](const std::string& /*node*/) {
     return "127.0.0.1";

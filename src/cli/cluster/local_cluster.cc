@@ -81,6 +81,10 @@ Result<> LocalCluster::Parts::lay_out(const ClusterPlan& plan) {
   if (!found) return fail(found);
   nodes = std::move(*found);
   std::erase_if(nodes, [&](const LocalNode& node) { return is_retired(*admin, node.name); });
+  for (LocalNode& node : nodes) {
+    if (plan.may_lose_pinned_stores && host_named(node.name))
+      node.argv.insert(std::ranges::find(node.argv, "--config"), kPinWaiverFlag);
+  }
   return make_private_folder(directory / "logs");
 }
 

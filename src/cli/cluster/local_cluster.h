@@ -20,6 +20,12 @@
 
 namespace tierswap {
 
+// A flag of `up` and `bench`, which pass it on to their hosts.
+inline constexpr const char* kPinWaiverFlag = "--may-lose-pinned-stores";
+inline constexpr const char* kPinWaiverHelp =
+    "Page RAM even without the right to find pinned pages, which root has. An eviction can then "
+    "lose what another process, such as a debugger, writes into a guest";
+
 struct LocalNode {
   std::string name;  // "host/0", "pool/0" or "etcd/0".
   pid_t pid = 0;     // 0 while it is down.
@@ -43,7 +49,7 @@ class LocalCluster {
   };
 
   // Returns when every node serves and every host reaches the pool. A folder that already holds a
-  // cluster keeps its data, addresses and settings, and the plan is ignored.
+  // cluster keeps its data, addresses and settings, and of the plan only the waiver applies.
   static Result<std::unique_ptr<LocalCluster>> start(const std::filesystem::path& directory,
                                                      const ClusterPlan& plan, Hooks hooks = {});
   // Stops every node, paused ones too. The files stay.

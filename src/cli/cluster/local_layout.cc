@@ -66,7 +66,7 @@ Result<> read_nodes(const fs::path& directory, const Role& role, std::vector<Loc
 
 }  // namespace
 
-bool is_local_cluster(const AdminConfig& admin) { return admin.cluster.starts_with(kNameStem); }
+bool is_local_cluster(const std::string& cluster) { return cluster.starts_with(kNameStem); }
 
 void place_locally(StorageConfig& config, const Role& role, const std::string& ip,
                    PortAllocator& ports) {

@@ -11,7 +11,7 @@ namespace tierswap {
 Result<> create_local_configs(const std::filesystem::path& directory, const ClusterPlan& plan,
                               PortAllocator& ports);
 
-bool is_local_cluster(const AdminConfig& admin);
+bool is_local_cluster(const std::string& cluster);
 
 void place_locally(StorageConfig& config, const Role& role, const std::string& ip,
                    PortAllocator& ports);

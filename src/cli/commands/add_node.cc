@@ -48,7 +48,7 @@ void tell_etcd_of_new_host(const AdminConfig& admin, uint32_t id) {
 Result<> place(StorageConfig& node, const Role& role, const ClusterFolder& folder,
                const AdminConfig& admin, const Options& options) {
   if (options.machine.empty()) {
-    if (!is_local_cluster(admin))
+    if (!is_local_cluster(admin.cluster))
       return fail(Code::invalid, "say where the node is to run, with --machine");
     PortAllocator ports;
     place_locally(node, role, "127.0.0.1", ports);
@@ -56,7 +56,7 @@ Result<> place(StorageConfig& node, const Role& role, const ClusterFolder& folde
   }
   if (Result<> valid = check_machine(options.machine); !valid) return valid;
   MachineFolders folders =
-      is_local_cluster(admin) ? MachineFolders() : folders_of_cluster(folder, role);
+      is_local_cluster(admin.cluster) ? MachineFolders() : folders_of_cluster(folder, role);
   if (!options.folders.data.empty()) folders.data = options.folders.data;
   if (!options.folders.runtime.empty()) folders.runtime = options.folders.runtime;
   place_on_machine(node, role, options.machine, folders);

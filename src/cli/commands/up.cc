@@ -86,6 +86,7 @@ const Command kUp([](CLI::App& program) {
   command.add_option("--pool-nodes", options->plan.pool_nodes, "How many pool nodes");
   command.add_option("--etcd-nodes", options->plan.etcd_nodes, "How many etcd members");
   add_plan_options(command, options->plan);
+  command.add_flag(kPinWaiverFlag, options->plan.may_lose_pinned_stores, kPinWaiverHelp);
   on_run(command, [options] { return up(*options); });
 });
 

@@ -9,6 +9,7 @@
 #include "base/size.h"
 #include "daemon/files.h"
 #include "host/daemon/tuning.h"
+#include "host/pager/pin_search.h"
 #include "registry/registry.h"
 #include "rpc/server.h"
 
@@ -153,6 +154,7 @@ Task<pb::HostStatus> HostControl::status() {
     *vm.mutable_sockets() = socket_paths(config_.socket_folder(), vm.spec());
   }
   host.set_draining(registration_.is_draining());
+  *host.mutable_pin_search() = PinSearch::of_this_process().status();
   if (!host.draining() && check_serving(host) && check_disk_works(host) &&
       check_room_for_clients(host))
     host.set_room_bytes(host.shard().room_bytes());

@@ -9,7 +9,7 @@
 #include "host/daemon/tuning.h"
 #include "host/daemon/vm_sockets.h"
 #include "host/pager/hot_pages.h"
-#include "host/pager/pin_finder.h"
+#include "host/pager/pin_search.h"
 #include "launch/qemu_command.h"
 
 namespace tierswap {
@@ -45,11 +45,7 @@ Result<> check_is_free(const pb::VmStatus& vm) {
 
 // A request without a name is only a check of the host.
 Result<> check_can_page(const launch::Request& request) {
-  const Result<> finds_pins = request.name.empty() ? Result<>() : PinFinder::check_support();
-  if (finds_pins) return {};
-  return fail(finds_pins.error().code,
-              "this host pages no RAM, since it could lose what a debugger writes there; " +
-                  finds_pins.error().message);
+  return request.name.empty() ? Result<>() : PinSearch::of_this_process().check_can_evict();
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ void Evictor::start() {
   tasks_.spawn(discard_loop());
   tasks_.spawn(cancel_blocked_loop());
   tasks_.spawn(release_stores_loop());
-  tasks_.spawn(choose_loop());
+  if (memory_.can_evict()) tasks_.spawn(choose_loop());
 }
 
 void Evictor::set_frames_awaited(uint32_t pages) {

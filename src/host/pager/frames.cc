@@ -107,6 +107,7 @@ void Frames::cancel_fetching(PageNo page) { states_[page] = PageState::absent; }
 // arriving or leaving hold frames, but may not be present.
 bool Frames::try_take_frame(int64_t reserve) {
   if (try_take_vacant(reserve)) return true;
+  if (reserve == 0 && overdraft_ == 0 && !memory_.can_evict()) allow_overdraft();
   if (reserve == 0 && overdraft_ > 0) {
     --overdraft_;
     --vacant_;

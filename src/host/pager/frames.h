@@ -58,7 +58,7 @@ class Frames {
 
   uint32_t pages() const { return pages_; }
   PageState state(PageNo page) const { return states_[page]; }
-  // Negative only while the guest is above a limit that has been lowered.
+  // Negative only while the guest is above a limit that has been lowered, or has an overdraft.
   int64_t vacant() const { return vacant_; }
   // Takes an absent page and a frame for it, if more than `reserve` frames are vacant.
   bool try_begin_arriving(PageNo page, int64_t reserve);
@@ -87,6 +87,7 @@ class Frames {
   void cancel_fetching(PageNo page);
   // For a fetching page. It succeeds if more than `reserve` frames are vacant. A guest above its
   // limit also gets one frame back for every two that it gives up, so it runs while it shrinks.
+  // One whose pages cannot be evicted at all gets a frame for each fault.
   bool try_take_frame(int64_t reserve);
   // For a guest whose frames are all pinned. Its next faults get frames beyond its limit.
   void allow_overdraft();

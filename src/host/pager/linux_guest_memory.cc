@@ -114,15 +114,13 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
   }
   if (!memory->huge_pages_.can_split() || !memory->holder_.works())
     return fail(Code::unreachable, "the host daemon cannot make a pipe");
-  if (const Result<>& finds_pins = memory->pins_.support(); !finds_pins) {
-    if (failed_with(finds_pins, Code::unreachable)) return fail(finds_pins);
-    spdlog::warn("an eviction may lose what a debugger writes into the RAM of VM {}; {}", vm.name(),
-                 finds_pins.error().message);
-  }
   if (const Result<> whole = memory->huge_pages_.finish_collapse(); !whole) return fail(whole);
   const PagerState& noted = memory->state();
   ResidentLimits limits{noted.entitlement, noted.minimum, noted.maximum, noted.weight};
   memory->has_attached_before_ = limits.entitlement != 0;
+  if (const Result<> safe = PinSearch::of_this_process().check_can_evict();
+      !safe && !memory->has_attached_before_)
+    return fail(safe);
   if (limits.entitlement == 0) limits.entitlement = request.hello.resident_limit;
   if (!ResidentLimits::is_weight(limits.weight)) limits.weight = 0;
   memory->set_limits(limits);

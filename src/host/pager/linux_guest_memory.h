@@ -66,6 +66,7 @@ class LinuxGuestMemory final : public GuestMemory {
   bool protect(PageRange pages) override;
   void unprotect(PageRange pages) override;
   void wake(PageRange pages) override { faults_.wake(pages); }
+  bool can_evict() const override { return PinSearch::of_this_process().can_evict(); }
   std::vector<PageNo> pinned(std::span<const PageNo> pages) override;
   Bytes read(PageRange pages) const override;
   std::vector<PageNo> discard(PageRange pages) override;

@@ -3,11 +3,8 @@
 //
 // A pin, such as that of another process's process_vm_writev(), lets a store past write protection
 // at any later time. A protected page can get no new pin for writing without a fault, so it is safe
-// once it has been seen without one. There are two ways to see that:
-//
-// - Its count of references is read. This waits for no other core. See journal/bugs/1595.
-// - Where the kernel allows no such BPF program, the page is moved to a new frame, which Linux
-//   refuses if it has a pin. This waits for every core. See journal/bugs/1301.
+// once it has been seen without one. So a caller protects a page, then asks, and only then reads
+// it.
 #pragma once
 
 #include <mutex>
@@ -15,33 +12,29 @@
 #include <vector>
 
 #include "attach/memfd.h"
-#include "host/pager/reference_counter.h"
+#include "host/pager/pin_search.h"
 
 namespace tierswap {
 
 class PinFinder {
  public:
   // Both outlive it. Every punch holds `punching`.
-  PinFinder(const Fd& memory, std::mutex& punching);
+  PinFinder(const Fd& memory, std::mutex& punching) : memory_(memory), punching_(punching) {}
 
-  // If it has failed, no pin is found. `unreachable` means that a new PinFinder may succeed.
-  const Result<>& support() const { return support_; }
-  static Result<> check_support();
+  static Result<> check_support() { return PinSearch::of_this_process().check_can_evict(); }
 
-  // Those of the pages that may be pinned. Both lists are in order.
+  // Those of the pages that may be pinned: all, if there is no search. Both lists are in order.
   std::vector<PageNo> find(std::span<const PageNo> pages) const;
 
  private:
-  Result<> choose_way();
   std::vector<PageNo> find_by_counting(std::span<const PageNo> pages) const;
   std::vector<PageNo> find_by_moving(std::span<const PageNo> pages) const;
-  uint64_t frame_at(const void* address) const;  // Zero if it is not known.
+  std::vector<PageNo> move_those_of_one_node(std::span<const PageNo> pages,
+                                             std::vector<PageNo>& pinned) const;
 
   const Fd& memory_;
   std::mutex& punching_;
-  const ReferenceCounter* counter_ = nullptr;
-  Fd page_table_;  // The daemon's own, if it has no counter.
-  Result<> support_;
+  const PinSearch& search_ = PinSearch::of_this_process();
 };
 
 }  // namespace tierswap

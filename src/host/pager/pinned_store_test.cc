@@ -46,5 +46,28 @@ TEST_F(PinnedStore, OutlastsAnEviction) {
   EXPECT_EQ(uint64_t{word(0)}, 0) << "the store is lost at the next eviction";
 }
 
+// Each call pins its pages one by one, and waits for the absent ones while the others are victims.
+TEST_F(PinnedStore, RacesWithEvictions) {
+  if (!PagedMemory::probe(true)) GTEST_SKIP() << "the kernel's faults need CAP_SYS_PTRACE";
+  guest_ = PagedMemory::attach({.socket = socket_,
+                                .bytes = kPages * kPageSize,
+                                .resident_bytes = kLimit * kPageSize,
+                                .kernel_faults = true})
+               .value();
+  constexpr uint32_t kPagesPerCall = kLimit / 2;
+  const std::jthread guest([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) fill({kPages / 2, kPages / 2}, 9000);
+  });
+  for (uint64_t call = 1; call <= 200; ++call) {
+    std::vector<uint64_t> words(kPagesPerCall * kPageSize / sizeof call, call);
+    const PageNo first = call % 4 * kPagesPerCall;
+    const iovec from{words.data(), kPagesPerCall * kPageSize};
+    const iovec to{&guest_->bytes()[first * kPageSize], from.iov_len};
+    ASSERT_EQ(::process_vm_writev(::getpid(), &from, 1, &to, 1, 0), from.iov_len);
+    for (PageNo page = first; page < first + kPagesPerCall; ++page)
+      ASSERT_EQ(uint64_t{word(page)}, call) << "the store to page " << page << " is lost";
+  }
+}
+
 }  // namespace
 }  // namespace tierswap

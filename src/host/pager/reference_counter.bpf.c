@@ -11,6 +11,8 @@ typedef struct {
   int counter;
 } atomic_t;
 struct folio {
+  struct address_space* mapping;
+  unsigned long index;
   atomic_t _mapcount;  // One less than the page table entries that map it.
   atomic_t _refcount;
 };
@@ -41,9 +43,11 @@ struct task_struct {
 enum { kUnknown = -1, kBitsPerLevel = 6, kSlots = 1 << kBitsPerLevel, kMaxLevels = 11 };
 
 // The low bits of an entry in a file's tree of pages. See Linux's include/linux/xarray.h.
-enum { kSwappedOut = 1, kInternal = 2, kTagMask = 3, kLastSpecialEntry = 4096 };
+enum { kInternal = 2, kTagMask = 3, kLastSpecialEntry = 4096 };
 
-static int count_in(struct folio* folio) {
+// Whatever the tree has led to, it counts only if it names this file and this page. So a hole, a
+// swap entry, or a tree that is laid out in another way passes no page.
+static int count_in(struct folio* folio, struct address_space* mapping, __u64 page) {
   // One load takes both. A mapping gets its reference first, and drops it last, so a concurrent
   // fault or unmapping can only raise the result.
   union {
@@ -53,7 +57,8 @@ static int count_in(struct folio* folio) {
   if (bpf_core_field_offset(folio->_mapcount) % sizeof counts != 0 ||
       bpf_core_field_offset(folio->_refcount) !=
           bpf_core_field_offset(folio->_mapcount) + sizeof(int) ||
-      bpf_core_read(&counts, sizeof counts, &folio->_mapcount) != 0) {
+      bpf_core_read(&counts, sizeof counts, &folio->_mapcount) != 0 ||
+      BPF_CORE_READ(folio, mapping) != mapping || BPF_CORE_READ(folio, index) != page) {
     return kUnknown;
   }
   const int mappings = counts.each[0] + 1;
@@ -67,18 +72,16 @@ int count_other_references(struct bpf_raw_tracepoint_args* call) {
   struct task_struct* caller = (struct task_struct*)bpf_get_current_task();
   struct file** files = BPF_CORE_READ(caller, files, fdt, fd);
   struct file* file = 0;
+  struct address_space* mapping = 0;
   __u64 entry = 0;
   if (bpf_probe_read_kernel(&file, sizeof file, files + call->args[0]) != 0 ||
-      BPF_CORE_READ_INTO(&entry, file, f_mapping, i_pages.xa_head) != 0) {
+      BPF_CORE_READ_INTO(&mapping, file, f_mapping) != 0 ||
+      BPF_CORE_READ_INTO(&entry, mapping, i_pages.xa_head) != 0) {
     return kUnknown;
   }
   __u64 index = page;  // Within `entry`.
   for (int level = 0; level <= kMaxLevels; ++level) {
-    if (entry == 0 || (entry & kSwappedOut) != 0) return 0;
-    if ((entry & kTagMask) != kInternal) {
-      if (index == 0) return count_in((struct folio*)entry);
-      return level == 0 ? 0 : kUnknown;  // The file has only page 0, or this is a huge page.
-    }
+    if ((entry & kTagMask) != kInternal) return count_in((struct folio*)entry, mapping, page);
     struct xa_node* node = (struct xa_node*)(entry - kInternal);
     unsigned char shift = 0;
     if (entry <= kLastSpecialEntry || bpf_core_field_size(node->slots) != kSlots * sizeof entry ||
@@ -86,7 +89,7 @@ int count_other_references(struct bpf_raw_tracepoint_args* call) {
       return kUnknown;
     }
     const __u64 slot = index >> shift;
-    if (slot >= kSlots) return level == 0 ? 0 : kUnknown;  // The tree ends before it.
+    if (slot >= kSlots) return kUnknown;  // The tree ends before it.
     void** slots = __builtin_preserve_access_index(&node->slots[0]);
     if (bpf_probe_read_kernel(&entry, sizeof entry, slots + slot) != 0) return kUnknown;
     index -= slot << shift;
@@ -95,4 +98,4 @@ int count_other_references(struct bpf_raw_tracepoint_args* call) {
 }
 
 // Linux lets only a program with such terms read its memory.
-char terms[] SEC("license") = "Dual BSD/GPL";
+char terms[] SEC("license") = "Dual MIT/GPL";

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <memory>
-#include <mutex>
 #include <ranges>
 
 #include "host/pager/page_holder.h"
@@ -29,10 +28,7 @@ std::unexpected<Error> cannot(const char* action, int error = errno) {
 }  // namespace
 
 Result<const ReferenceCounter*> ReferenceCounter::get() {
-  static std::mutex turn;
-  static Result<ReferenceCounter> counter = fail(Code::unreachable);
-  const std::scoped_lock lock(turn);
-  if (!counter) counter = load();
+  static const Result<ReferenceCounter> counter = load();
   if (!counter) return fail(counter);
   return &*counter;
 }
@@ -42,7 +38,10 @@ Result<ReferenceCounter> ReferenceCounter::load() {
   const std::unique_ptr<bpf_object, decltype(&::bpf_object__close)> object(
       ::bpf_object__open_mem(kObjectFile.begin(), kObjectFile.size(), nullptr),
       ::bpf_object__close);
-  if (!object || ::bpf_object__load(object.get()) != 0) return cannot("load a BPF program");
+  if (!object || ::bpf_object__load(object.get()) != 0) {
+    return errno == ESRCH ? fail(Code::invalid, "cannot load a BPF program: the kernel has no BTF")
+                          : cannot("load a BPF program");
+  }
   const int program = ::bpf_program__fd(::bpf_object__next_program(object.get(), nullptr));
   ReferenceCounter counter(Fd(::fcntl(program, F_DUPFD_CLOEXEC, 0)));
   if (!counter.program_) return cannot("keep a BPF program");

@@ -10,12 +10,13 @@ namespace tierswap {
 
 class ReferenceCounter {
  public:
-  // It needs CAP_BPF and CAP_PERFMON, or CAP_SYS_ADMIN, and a kernel with BTF. `unreachable` means
-  // that a later call may succeed.
+  // The first call loads it, which needs CAP_BPF and CAP_PERFMON, or CAP_SYS_ADMIN, and a kernel
+  // with BTF. `unreachable` means that a shortage was in the way, which the next process may not
+  // meet.
   static Result<const ReferenceCounter*> get();
 
-  // The references besides those of the file and its mappings: none for a hole. Nothing is known of
-  // a page that is being moved. A part of a huge page never has none.
+  // The references besides those of the file and its mappings. Nothing is known of a hole, or of a
+  // page that the kernel is moving or has swapped out. A part of a huge page never has none.
   std::optional<int> others(const Fd& memory, PageNo page) const;
 
  private:

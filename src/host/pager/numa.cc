@@ -1,0 +1,61 @@
+#include "host/pager/numa.h"
+
+#include <linux/mempolicy.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+namespace tierswap {
+namespace {
+
+// A bitset is an array of longs, as Linux's masks are. These calls take one more than its length.
+static_assert(sizeof(NodeSet) * 8 == NodeSet().size());
+constexpr long kMaskLength = NodeSet().size() + 1;
+
+bool set_policy(int mode, const NodeSet& nodes) {
+  return ::syscall(SYS_set_mempolicy, long{mode}, &nodes, kMaskLength) == 0;
+}
+
+// A request to move no pages at all still drains every core's lists. Without nodes it does nothing.
+bool move_no_pages(const int* nodes) {
+  return ::syscall(SYS_move_pages, 0, 0L, nullptr, nodes, nullptr, 0) == 0;
+}
+
+}  // namespace
+
+NodeSet nodes_allowed_here() {
+  NodeSet nodes;
+  ::syscall(SYS_get_mempolicy, nullptr, &nodes, kMaskLength, nullptr, long{MPOL_F_MEMS_ALLOWED});
+  return nodes;
+}
+
+int node_at(void* address) {
+  int node = -1;
+  ::syscall(SYS_move_pages, 0, 1L, &address, nullptr, &node, 0);
+  return node;
+}
+
+bool can_drain_every_core() { return move_no_pages(nullptr); }
+
+void drain_every_core() {
+  const int node = 0;
+  move_no_pages(&node);
+}
+
+// It moves each page that is on none of the given nodes, and none is given.
+bool move_to_new_frames(std::span<char> bytes) {
+  return ::syscall(SYS_mbind, bytes.data(), bytes.size(), long{MPOL_DEFAULT}, nullptr, 0L,
+                   MPOL_MF_MOVE_ALL) == 0;
+}
+
+ThreadPolicy::ThreadPolicy(Kind kind, const NodeSet& nodes) {
+  is_set_ =
+      nodes.any() &&
+      ::syscall(SYS_get_mempolicy, &former_mode_, &former_nodes_, kMaskLength, nullptr, 0L) == 0 &&
+      set_policy(kind == Kind::bind ? MPOL_BIND : MPOL_PREFERRED, nodes);
+}
+
+ThreadPolicy::~ThreadPolicy() {
+  if (is_set_) set_policy(former_mode_, former_nodes_);
+}
+
+}  // namespace tierswap

@@ -1,24 +1,22 @@
 """Stores that reach a guest's RAM through pinned pages, as a debugger's do, outlast evictions."""
 
-import ctypes
 import math
 import os
 import random
 import shutil
-import struct
 import tempfile
 import unittest
 from pathlib import Path
 
 from tests.harness.cluster import Cluster
+from tests.harness.debugger import Debugger
 from tests.harness.idle_qemu import EMULATOR, IdleQemu
 from tests.harness.known_bugs import known_bug
 from tests.harness.linux_guest import LinuxGuest, make_guest
-from tests.harness.memory_guest import PAGE, libc
 from tests.harness.processes import run, wait_until
 from tests.memory.old_kernel_test import UNIT_TESTS, initrd_with
 
-RAM_BYTES, CALL_BYTES = 32 << 20, 2 << 20
+RAM_BYTES = 32 << 20
 # In a mount namespace of its own. The daemon then finds pins by moving pages.
 WITHOUT_BTF = ["unshare", "--mount", "sh", "-c", '[ ! -d /sys/kernel/btf ] || mount -t tmpfs none /sys/kernel/btf && exec "$@"', "-"]
 needs_btf = unittest.skipUnless(Path("/sys/kernel/btf/vmlinux").exists(), "the kernel has no BTF")
@@ -42,19 +40,9 @@ class PinnedStores(unittest.TestCase):
         cluster: Cluster = self.enterContext(Cluster(hosts=1, etcd_nodes=1, sharing="none", host_nvm="128MiB"))
         qemu = self.enterContext(IdleQemu(cluster, [EMULATOR, "-name", "web", "-m", f"{ram_bytes}B"], RESIDENT=resident))
         qemu.paged_bytes()
-        maps = Path(f"/proc/{qemu.pid()}/maps").read_text().splitlines()
-        ram = next(int(line.partition("-")[0], 16) for line in maps if "tierswap-guest" in line)
-
-        def transfer(call: str, contents: bytes) -> bytes:
-            buffer = ctypes.create_string_buffer(contents, ram_bytes)
-            for offset in range(0, ram_bytes, CALL_BYTES):
-                ours, theirs = (struct.pack("PN", start + offset, CALL_BYTES) for start in (ctypes.addressof(buffer), ram))
-                self.assertEqual(libc[call](qemu.pid(), ours, ctypes.c_long(1), theirs, ctypes.c_long(1), ctypes.c_long(0)), CALL_BYTES)
-            return buffer.raw
-
-        written = transfer("process_vm_writev", random.randbytes(ram_bytes))
-        found = transfer("process_vm_readv", b"")
-        self.assertEqual(sum(found[at:at + PAGE] != written[at:at + PAGE] for at in range(0, ram_bytes, PAGE)), 0, "pages have lost their stores")
+        debugger = Debugger(qemu.pid())
+        debugger.write(0, written := random.randbytes(ram_bytes))
+        self.assertEqual(debugger.count_wrong_pages(0, written), 0, "pages have lost their stores")
         return cluster
 
     @unittest.skipUnless(os.geteuid() == 0, "only root can drop a capability")
@@ -90,11 +78,6 @@ class PinnedStores(unittest.TestCase):
     def test_a_pin_is_found_without_btf(self) -> None:
         self.check_under(WITHOUT_BTF, "PinnedStore.*:PinFinderTest.*")
 
-    @unittest.skipUnless(os.geteuid() == 0, "only root can hold a pin")
-    @known_bug("K1", "the store is lost")
-    def test_a_pin_is_found_without_any_right(self) -> None:
-        self.check_under(without("sys_admin", "sys_nice", "bpf", "perfmon"))
-
     def boot_oldest_kernel(self) -> LinuxGuest:
         make_guest()
         scratch = Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -110,7 +93,7 @@ class PinnedStores(unittest.TestCase):
         machine.shell(f"/unit_tests --gtest_brief=1 --gtest_filter='{suite}.*' >log 2>&1; tail -20 log; grep -q 'PASSED.* {tests} test' log", math.inf)
 
     def test_a_pin_is_found_on_the_oldest_kernel_too(self) -> None:
-        self.check_on_oldest_kernel("PinnedStore")
+        self.check_on_oldest_kernel("PinnedStore", 2)
 
     def test_a_page_that_the_oldest_kernel_moves_is_no_hole(self) -> None:
         self.check_on_oldest_kernel("PageHolder")

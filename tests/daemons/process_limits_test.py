@@ -42,7 +42,8 @@ class ProcessLimitTest(unittest.TestCase):
         user = 61100 + os.getpid() % 4000
         program = shutil.copy(TIERSWAP, self.cluster.scratch)
         run("chown", "-R", user, self.cluster.scratch)
-        self.host["argv"] = ["prlimit", "--nproc=30", "setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups", program, *self.host["argv"][1:]]
+        self.host["argv"] = ["prlimit", "--nproc=30", "setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups", program,
+                             "host", "--may-lose-pinned-stores", *self.host["argv"][2:]]
         self.cluster.forget_uptime(HOST)
         self.cluster.restart(HOST)
         self.cluster.wait_healthy()

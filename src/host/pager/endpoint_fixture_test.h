@@ -10,6 +10,7 @@
 #include "attach/paged_memory.h"
 #include "host/pager/fake_space_test.h"
 #include "host/pager/memory_endpoint.h"
+#include "host/pager/pin_search.h"
 #include "io/linux/linux_loop.h"
 
 namespace tierswap {
@@ -25,6 +26,7 @@ class EndpointFixture : public testing::Test {
     if (const Result<> allowed = PagedMemory::probe(); !allowed) {
       GTEST_SKIP() << allowed.error().message;
     }
+    if (::geteuid() != 0) PinSearch::of_this_process().waive();
     start_daemon();
   }
 

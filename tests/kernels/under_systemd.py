@@ -1,6 +1,7 @@
 """The host's packaged unit, under a real systemd that is the first process of a namespace in the emulated machine."""
 
 import os
+import shutil
 import stat
 import subprocess
 import unittest
@@ -22,10 +23,12 @@ class HostUnit(unittest.TestCase):
         self.cluster.kill(HOST)
         self.node.configure(sockets=str(RUNTIME))
         run("mount", "-t", "tmpfs", "-o", "mode=755", "run", "/run")  # Or systemd would mount one of its own.
-        DATA.mkdir(parents=True)
+        DATA.mkdir(parents=True, exist_ok=True)
         run("mount", "--bind", self.node.data, DATA)
+        self.addCleanup(run, "umount", "--lazy", DATA, "/run")
 
         UNITS.mkdir()
+        self.addCleanup(shutil.rmtree, UNITS)
         for target in "sysinit", "basic":
             (UNITS / f"{target}.target").write_text("[Unit]\n")
         unit = (ROOT / "packaging" / UNIT).read_text().replace("ProtectHome=yes", "")  # The build may be in a home folder.
@@ -54,6 +57,17 @@ class HostUnit(unittest.TestCase):
             self.assertEqual((stat.S_IMODE(RUNTIME.stat().st_mode), RUNTIME.group()), (0o710, "nogroup"))
             with NbdClient(uri) as disk:
                 self.assertEqual(disk.read(0, PAGE), page)
+
+    def test_the_daemon_counts_references_as_root_and_as_another_user(self) -> None:
+        for user in "root", "nobody":
+            (UNITS / f"{UNIT}.d").mkdir(exist_ok=True)
+            (UNITS / f"{UNIT}.d/user.conf").write_text(f"[Service]\nUser={user}\n")
+            self.systemctl("daemon-reload")
+            self.assertEqual(self.systemctl("restart", UNIT).returncode, 0)
+            self.cluster.wait_healthy()
+            self.assertEqual({each["code"] for each in self.cluster.status()["problems"]} & {"NO_PAGING", "SLOW_EVICTIONS"}, set())
+            self.systemctl("stop", UNIT)
+            run("chown", "-R", "nobody", self.cluster.scratch, RUNTIME.parent, check=False)  # The other nodes' files come and go.
 
 
 if __name__ == "__main__":

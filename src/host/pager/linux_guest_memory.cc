@@ -351,6 +351,7 @@ Result<> LinuxGuestMemory::fill(PageNo first, ByteView contents, bool is_protect
   });
   if (Result<> whole = check_notes(); !whole) return whole;
   announce(pages);
+  const ThreadPolicy confined(ThreadPolicy::Kind::bind, cpuset_.confining_nodes());
   return faults_.copy(first, contents, is_protected);
 }
 

@@ -19,6 +19,7 @@
 #include "host/pager/bulk_faults.h"
 #include "host/pager/fault_thread.h"
 #include "host/pager/guarded_mapping.h"
+#include "host/pager/guest_cpuset.h"
 #include "host/pager/linux_huge_pages.h"
 #include "host/pager/pager.h"
 #include "host/pager/pin_finder.h"
@@ -158,6 +159,7 @@ class LinuxGuestMemory final : public GuestMemory {
   Fd process_;  // The guest's folder in /proc.
   Fd pagemap_;
   BulkFaults bulk_faults_{process_};
+  GuestCpuset cpuset_{process_};
   LinuxHugePages huge_pages_;
   PageHolder holder_{memory_};
   // Held from finding that a range is in small pages until a hole in it keeps it so.

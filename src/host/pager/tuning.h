@@ -122,6 +122,8 @@ constexpr uint32_t kListedPagesPerCore = 256;
 // A drain of those lists takes about 20 ms on a saturated machine. One that takes longer than this
 // is held up by some core, and has been through the others.
 constexpr Duration kListDrainPatience = 100ms;
+// A change of a guest's cpuset applies to its new pages after this long. Looking takes about 20 µs.
+constexpr Duration kCpusetRereadInterval = 100ms;
 // process_vm_readv() and its like pin up to 4 MiB before they let any of it go. A guest whose
 // frames have all been pinned for this long may take that much beyond its limit, and more if
 // those get pinned too.

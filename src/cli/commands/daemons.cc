@@ -1,5 +1,7 @@
+#include "cli/cluster/local_cluster.h"
 #include "cli/commands/add_node.h"
 #include "cli/commands/advise.h"
+#include "cli/commands/choose_pin_search.h"
 #include "cli/commands/drain_host.h"
 #include "cli/commands/list_hosts.h"
 #include "cli/commands/override_start.h"
@@ -9,7 +11,6 @@
 #include "daemon/process.h"
 #include "etcd/cli/member_command.h"
 #include "host/daemon/host_daemon.h"
-#include "host/pager/pin_finder.h"
 #include "pool/daemon/pool_node_daemon.h"
 
 namespace tierswap {
@@ -19,12 +20,12 @@ const Command kDaemons([](CLI::App& program) {
   const auto take_over = std::make_shared<bool>();
   const auto replaces = std::make_shared<bool>();
   const auto detaches = std::make_shared<bool>();
+  const auto waives = std::make_shared<bool>();
   CLI::App& host = add_daemon<HostConfig>(
       program, "host", "Serve the swap of this machine's VMs",
-      [&program, take_over, replaces, detaches](const HostConfig& config) {
+      [&program, take_over, replaces, detaches, waives](const HostConfig& config) {
         if (Result<> forked = *detaches ? detach_once_ready() : Result<>(); !forked) return forked;
-        // The first check takes tens of milliseconds. At a reload, no guest waits for it here.
-        std::ignore = PinFinder::check_support();
+        if (Result<> chosen = choose_pin_search(config, *replaces, *waives); !chosen) return chosen;
         const CLI::Option* file = program.get_subcommand("host")->get_option("--config");
         return run_host(config, file->as<std::string>(), *take_over, *replaces);
       });
@@ -36,6 +37,7 @@ const Command kDaemons([](CLI::App& program) {
   host.add_flag("--replace", *replaces,
                 "Take the place of the running daemon, which serves until this one is ready to");
   host.add_flag("--detach", *detaches, "Return once the daemon serves, and leave it running");
+  host.add_flag(kPinWaiverFlag, *waives)->group("");
   define_host_add(host).group("Subcommands");
   define_host_ls(host).group("Subcommands");
   define_host_advise(host).group("Subcommands");

@@ -21,8 +21,6 @@ class PinFinder {
   // Both outlive it. Every punch holds `punching`.
   PinFinder(const Fd& memory, std::mutex& punching) : memory_(memory), punching_(punching) {}
 
-  static Result<> check_support() { return PinSearch::of_this_process().check_can_evict(); }
-
   // Those of the pages that may be pinned: all, if there is no search. Both lists are in order.
   std::vector<PageNo> find(std::span<const PageNo> pages) const;
 

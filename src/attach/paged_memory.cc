@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/mempolicy.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include "attach/daemon_link.h"
 #include "attach/tell_user.h"
@@ -23,6 +25,20 @@ Result<SharedFile> share(const char* name, uint64_t bytes, void* address) {
   Result<Mapping> mapping = Mapping::without_huge_pages(*fd, bytes, address);
   if (!mapping) return fail(mapping);
   return SharedFile{std::move(*fd), std::move(*mapping)};
+}
+
+// The daemon's threads make the pages, so this thread's NUMA policy, such as that of numactl,
+// applies only as the file's. A later mbind() replaces it. A kernel without NUMA fails the first
+// call.
+Result<> place_by_own_policy(const Mapping& memory) {
+  constexpr long kMaxNodes = 1024;
+  std::array<unsigned long, kMaxNodes / 64> nodes{};
+  int mode = MPOL_DEFAULT;
+  ::syscall(SYS_get_mempolicy, &mode, nodes.data(), kMaxNodes + 1, nullptr, 0L);
+  if (mode == MPOL_DEFAULT || ::syscall(SYS_mbind, memory.address(), memory.bytes().size(),
+                                        long{mode}, nodes.data(), kMaxNodes + 1, 0L) == 0)
+    return {};
+  return fail_errno("cannot give paged RAM this process's NUMA policy");
 }
 
 // Registers the memory with a new userfaultfd. Forks and core dumps are turned off for it, because
@@ -57,6 +73,7 @@ struct PagedMemory::Parts {
     auto file = share("tierswap-guest", options.bytes, options.address);
     if (!file) return fail(file);
     memory = std::move(*file);
+    if (Result<> placed = place_by_own_policy(memory.mapping); !placed) return placed;
     auto registered = register_faults(memory.mapping, options.kernel_faults);
     if (!registered) return fail(registered);
     faults = std::move(*registered);

@@ -29,6 +29,9 @@ class Placement(unittest.TestCase):
     def test_moving_pages_finds_pins_and_leaves_each_page_on_its_node(self) -> None:
         self.pass_unit_tests("PinnedStore.*:PinFinderTest.*:VictimsPlace.EachStaysOnItsNode", *WITHOUT_BTF)
 
+    def test_pages_follow_the_guests_policy(self) -> None:
+        self.pass_unit_tests("GuestPolicy.*")
+
     def test_a_victim_that_the_kernel_has_swapped_out_can_be_evicted(self) -> None:
         (swap := Path("/swap-for-tests")).write_bytes(bytes(16 << 20))
         self.addCleanup(swap.unlink)

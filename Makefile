@@ -15,8 +15,9 @@ NINJA := ninja $(if $(JOBS),-j$(JOBS))
 all: $(BUILD)/build.ninja
 	$(NINJA) -C $(BUILD) tierswap tierswap-lab
 
+# The flag matters only without root, and nothing but these guests writes into their RAM.
 demo: all
-	$(BUILD)/tierswap bench workloads/demo.toml
+	$(BUILD)/tierswap bench workloads/demo.toml --may-lose-pinned-stores
 
 demo-vm: all guest
 	TIERSWAP=$(abspath $(BUILD))/tierswap python3 -m unittest -k through_faults tests.hypervisors.real_vm_test

@@ -411,7 +411,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [Z41](1241-z41-a-cut-link-shows-single-copies.md) | One cut link in the pool shows single copies for as long as it lasts | Fixed |
 | [Z42](1242-z42-a-bare-size-in-a-config.md) | `dram = 16` in a config means 16 bytes | Fixed |
 | [Z43](1243-z43-a-file-size-limit-ends-qemu-silently.md) | A file size limit ends a paged QEMU without a message | Fixed |
-| [K1](1301-k1-pinned-stores.md) | An eviction loses what another process writes into a guest's RAM | Open |
+| [K1](1301-k1-pinned-stores.md) | An eviction loses what another process writes into a guest's RAM | Fixed |
 | [K2](1302-k2-a-restarted-node-forgets-the-roots.md) | A pool node that restarts forgets what it has seen in etcd | Fixed |
 | [K3](1303-k3-the-safe-order-deletes-paged-guests-pages.md) | The safe order after a restore deletes pages that their guests could check | Open |
 | [K4](1304-k4-a-drained-witness-is-not-asked.md) | An old disk passes for current, although a drained witness knows better | Fixed |
@@ -627,3 +627,6 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N2301](2301-n2301-two-planted-bugs-had-become-harmless.md) | Two planted bugs had become harmless | Fixed |
 | [N2302](2302-n2302-six-seeds-that-are-not-traced.md) | Six failing seeds that are not traced | Open |
 | [N2303](2303-n2303-a-tight-pool-loses-a-node.md) | Guests wait for seconds when a tight pool loses a node | Open |
+| [N2420](2420-n2420-a-daemon-that-cannot-find-pins-loses-stores.md) | A daemon that cannot find pins evicts all the same | Fixed |
+| [N2421](2421-n2421-the-search-for-pins-moves-pages-off-their-node.md) | The search for pins moves pages off their NUMA node | Fixed |
+| [N2422](2422-n2422-paged-ram-ignores-a-cpuset-and-numactl.md) | Paged RAM ignores a guest's cpuset, and `numactl` | Fixed |

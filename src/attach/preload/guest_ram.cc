@@ -68,6 +68,7 @@ Claims& claims() {
 }
 
 std::atomic<PagedMemory*> ram;
+std::atomic<pid_t> owner_of_ram;
 std::atomic<PagedMemory*> end_of_ram;  // It follows `ram`, if the RAM is in two VMs.
 std::atomic<uint64_t> range_bytes;     // Those, and then the room for `plugged`.
 std::atomic<PluggedRam*> plugged;
@@ -155,6 +156,17 @@ bool is_block_of_ram(Claims& all, size_t bytes, int protection) {
   return block.is_ram;
 }
 
+// QEMU believes that a shared file holds the RAM, and has many ways to pass it on. Whoever gets this
+// one instead can neither map it for writing nor read a zero from it.
+Result<> put_sealed_file_at(int fd) {
+  const Fd sealed(::memfd_create("tierswap-not-the-ram", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (sealed && ::fcntl(sealed.get(), F_ADD_SEALS, F_SEAL_GROW | F_SEAL_WRITE) == 0 &&
+      ::dup3(sealed.get(), fd, O_CLOEXEC) == fd) {
+    return {};
+  }
+  return fail_errno("cannot replace its file");
+}
+
 // The paged memory takes the file's place, so the file must mean nothing to anyone.
 Result<> replace_file(Claims& all, int fd, int flags) {
   if ((flags & MAP_ANONYMOUS) != 0) return {};
@@ -174,6 +186,12 @@ Result<> replace_file(Claims& all, int fd, int flags) {
         Code::invalid,
         "it is shared through a named file, in which other processes would not find it; use "
         "share=off, or memory-backend-memfd");
+  }
+  if ((flags & MAP_SHARED) != 0) {
+    if (const int seals = ::fcntl(fd, F_GET_SEALS); seals > 0 && (seals & F_SEAL_WRITE) != 0)
+      return fail(Code::invalid, "its file is sealed, as is one that another paged QEMU passes on");
+    if (const Result<> replaced = put_sealed_file_at(fd); !replaced) return replaced;
+    ::fstat(fd, &file);
   }
   all.files.emplace(file.st_dev, file.st_ino);
   return {};
@@ -256,6 +274,7 @@ void attach(void* address, size_t first_block_bytes, uint64_t total_bytes) {
     end_of_ram =
         attach_part(dimms.socket, first + own_bytes, dimms.size_bytes, dimms.resident_bytes);
   range_bytes = total_bytes + room_bytes;
+  owner_of_ram = ::getpid();
   ram = own;
   if (room_bytes > 0) {
     plugged = new PluggedRam(  // NOLINT(*-owning-memory)
@@ -366,6 +385,8 @@ std::span<const char> ram_bytes() {
   if (memory == nullptr) return {};
   return {memory->bytes().data(), range_bytes.load()};
 }
+
+bool has_ram() { return owner_of_ram == ::getpid(); }
 
 bool is_ram(const void* address) { return offset_in_ram(address) < ram_bytes().size(); }
 

@@ -39,11 +39,13 @@ bool keep_mapped(const void* address, size_t bytes);
 // With the room for blocks that are plugged in. Empty until the first block has been claimed.
 std::span<const char> ram_bytes();
 bool is_ram(const void* address);
+bool has_ram();  // False in a forked child, which does not inherit it.
 
 // The pages read as zeros afterwards. Fails if they are not whole pages of the RAM.
 bool free_ram(const void* address, size_t bytes);
 
-// Whether the hypervisor believes that this file holds some of the RAM. In truth it stays empty.
+// Whether the hypervisor believes that this file holds some of the RAM. In truth it stays empty,
+// and one that is shared is sealed against all writes.
 bool stands_for_ram(int fd);
 
 }  // namespace tierswap::preload

@@ -2,6 +2,7 @@
 // guest's RAM a PagedMemory; see guest_ram.h. The others keep devices and other processes from
 // using the RAM unseen; see bounce.h and syscall_filter.h.
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -132,6 +133,25 @@ ssize_t send_message(int fd, const msghdr& message, int flags) {
   return failure(EPERM);
 }
 
+// To free pages, QEMU punches a hole in their file and then advises. The seal refuses the first.
+int allocate(int fd, int mode, off_t offset, off_t bytes) {
+  if (::syscall(SYS_fallocate, fd, mode, offset, bytes) == 0) return 0;
+  const int code = errno;
+  const bool frees_ram = code == EPERM && (mode & FALLOC_FL_PUNCH_HOLE) != 0 && stands_for_ram(fd);
+  return frees_ram ? 0 : failure(code);
+}
+
+// QEMU's live update leaves the RAM out of the migration, and expects its files to outlast an exec.
+// If that fails, QEMU fails the migration and resumes the guest.
+int execute(const char* program, char* const* arguments) {
+  if (!has_ram()) return ::execvpe(program, arguments, environ);
+  tell_user(
+      "tierswap: refused to replace QEMU with {}: cpr-exec cannot be used with paged RAM, which an "
+      "exec would destroy. Migrate the guest instead\n",
+      program);
+  return failure(EPERM);
+}
+
 ssize_t read_parts(int fd, const iovec* parts, int count, off_t offset, int flags) {
   if (count < 0 || count > IOV_MAX) return failure(EINVAL);
   return read_unpinned(ram_bytes(), fd, {parts, static_cast<size_t>(count)}, offset, flags);
@@ -214,6 +234,9 @@ FILE* open_stream(const char* path, const char* mode) {
 
 [[gnu::constructor]] void on_load() {
   reserve_standard_streams();  // A start script may have closed them again.
+  // The QEMU before it may have had a library that allows the exec, and that leaves a blank file.
+  if (std::getenv("QEMU_CPR_EXEC_STATE") != nullptr)
+    exit_with_error("cpr-exec cannot be used with paged RAM");
   if (const Result<> done = refuse_pinning_interfaces(); !done)
     exit_with_error(done.error().message);
 }
@@ -253,6 +276,14 @@ long mbind(void* address, size_t bytes, int mode, const unsigned long* nodes,
 
 ssize_t sendmsg(int fd, const msghdr* message, int flags) {
   return send_message(fd, *message, flags);
+}
+
+int fallocate64(int fd, int mode, off64_t offset, off64_t bytes) {
+  return allocate(fd, mode, offset, bytes);
+}
+
+int execvp(const char* program, char* const* arguments) noexcept {
+  return execute(program, arguments);
 }
 
 int madvise(void* address, size_t bytes, int advice) noexcept {

@@ -58,6 +58,12 @@ Mapping::~Mapping() {
   if (!bytes_.empty()) ::munmap(bytes_.data(), bytes_.size());
 }
 
+void Mapping::retire() {
+  const std::span<char> bytes = std::exchange(bytes_, {});
+  if (bytes.empty()) return;
+  ::mmap(bytes.data(), bytes.size(), PROT_NONE, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+}
+
 Result<Mapping> Mapping::of(const Fd& fd, uint64_t bytes, void* address) {
   const int flags = MAP_SHARED | (address == nullptr ? 0 : MAP_FIXED);
   void* start = ::mmap(address, bytes, PROT_READ | PROT_WRITE, flags, fd.get(), 0);

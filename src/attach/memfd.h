@@ -39,6 +39,9 @@ class Mapping {
   // and it is not locked. Without an address it is aligned.
   static Result<Mapping> without_huge_pages(const Fd& fd, uint64_t bytes, void* address = nullptr);
 
+  // Lets go of the file, but keeps its addresses from being used again in this process.
+  void retire();
+
   std::span<char> bytes() const { return bytes_; }
   uint64_t address() const { return reinterpret_cast<uint64_t>(bytes_.data()); }
   template <class T>

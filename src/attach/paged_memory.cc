@@ -60,14 +60,19 @@ void print_and_exit(const Error& reason) {
 
 }  // namespace
 
-// The order of the members matters. The mapping must be destroyed before the userfaultfd, without
-// which its holes would read as zeros.
 struct PagedMemory::Parts {
   std::optional<Userfaultfd> faults;
   SharedFile memory;
   Fd pager_state;
   Fd versions;
   std::unique_ptr<DaemonLink> link;
+
+  // The mapping must go before the userfaultfd, without which its holes would read as zeros. The
+  // daemon's copy of that can still change whatever is registered at those addresses later.
+  ~Parts() {
+    link.reset();
+    memory.mapping.retire();
+  }
 
   Result<> make(const Options& options, uint32_t pages) {
     auto file = share("tierswap-guest", options.bytes, options.address);

@@ -36,7 +36,7 @@ class PagedMemory {
   // `unreachable` if no daemon answers, and with `conflict` if the VM has a guest already.
   static Result<std::unique_ptr<PagedMemory>> attach(Options options);
 
-  // Unmaps the memory, and the daemon frees its pages.
+  // The daemon frees its pages. Its addresses stay reserved, and must not be given to attach().
   ~PagedMemory();
 
   std::span<char> bytes() const { return bytes_; }

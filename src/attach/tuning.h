@@ -16,6 +16,11 @@ constexpr int kHotPlugTimeoutMs = 5000;
 // can use no DIMM that small.
 constexpr size_t kMinPluggedBytes = 32 * kMiB;
 
+// A DIMM's addresses are never used again, so a guest reserves this many times its maxmem. Unused
+// addresses cost no memory. The most is what fits between the places that Linux uses unasked.
+constexpr uint64_t kAddressesPerPluggableByte = 1024;
+constexpr uint64_t kMaxPluggedAddresses = uint64_t{16} << 40;
+
 // A longer read into paged RAM is made in parts, so that a guest cannot make its hypervisor
 // allocate much.
 constexpr size_t kMaxBounceBufferBytes = kMiB;

@@ -70,6 +70,9 @@ class SystemCallTest(PagedTest):
     def test_a_limit_on_threads_does_not_end_the_hypervisor(self):
         self.check("threads")
 
+    def test_nothing_else_gets_the_addresses_of_ram_that_is_unmapped(self) -> None:
+        self.check("unmap")
+
     def test_calls_that_could_pin_are_refused_however_they_are_made(self):
         self.assertIn("cannot be used with paged RAM", self.check("refusals").stderr)
 

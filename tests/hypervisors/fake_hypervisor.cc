@@ -1,7 +1,7 @@
 // Maps RAM as QEMU does, for `tierswap run` to page, and then uses it in the ways that could pin a
 // page or free it. It prints the first expectation that fails, and exits with 1.
 //
-//     fake_hypervisor reads|aio|uring|errors|descriptors|threads|refusals|advice|boot FILE
+//     fake_hypervisor reads|aio|uring|errors|descriptors|threads|refusals|advice|unmap|boot FILE
 //
 // Block n of FILE, which is as large as the RAM, is filled with the 64-bit number n + 1. `boot`
 // ignores the file: it maps only 2 MiB, touches it, and prints "up".
@@ -320,6 +320,12 @@ void check_advice() {
   }
 }
 
+// The pager goes on working at those addresses.
+void check_unmap() {
+  expect(munmap(ram, kPages * kPageBytes) == 0);
+  expect(mmap64(ram, kPageBytes, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != ram);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -341,4 +347,5 @@ int main(int argc, char** argv) {
   if (check == "threads") check_thread_limit(argv[2]);
   if (check == "refusals") check_refusals(argv[2]);
   if (check == "advice") check_advice();
+  if (check == "unmap") check_unmap();
 }

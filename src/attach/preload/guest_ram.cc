@@ -37,9 +37,21 @@ constexpr size_t kGuardBytes = 2 * kPageSize;
 // The hypervisor's children inherit the filter that guards the RAM's addresses, and have other
 // things there. So the RAM begins at a random place in a range where Linux puts nothing unasked:
 // programs lie above 85 TiB, and libraries above those or below 43 TiB. A machine with fewer
-// addresses ignores the suggestion.
-constexpr uint64_t kFirstUnusedAddress = uint64_t{48} << 40;
-constexpr uint64_t kUnusedAddresses = uint64_t{16} << 40;
+// addresses ignores the suggestion. So does Linux if the place is taken, so a range of our own,
+// which can be 24 TiB long, begins above the hypervisor's reservations.
+struct Zone {
+  uint64_t first;
+  uint64_t bytes;
+};
+constexpr Zone kForReservations{uint64_t{48} << 40, uint64_t{8} << 40};
+constexpr Zone kForOwnRange{uint64_t{57} << 40, uint64_t{3} << 40};
+
+void* random_address_in(Zone zone) {
+  uint64_t random = 0;
+  std::ignore = ::getrandom(&random, sizeof random, GRND_NONBLOCK);
+  const uint64_t address = zone.first + random % zone.bytes / kHugePageSize * kHugePageSize;
+  return reinterpret_cast<void*>(address);  // NOLINT(*-int-to-ptr)
+}
 
 std::string text_in(const char* variable) {
   const char* text = std::getenv(variable);
@@ -156,8 +168,8 @@ bool is_block_of_ram(Claims& all, size_t bytes, int protection) {
   return block.is_ram;
 }
 
-// QEMU believes that a shared file holds the RAM, and has many ways to pass it on. Whoever gets this
-// one instead can neither map it for writing nor read a zero from it.
+// QEMU believes that a shared file holds the RAM, and has many ways to pass it on. Whoever gets
+// this one instead can neither map it for writing nor read a zero from it.
 Result<> put_sealed_file_at(int fd) {
   const Fd sealed(::memfd_create("tierswap-not-the-ram", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (sealed && ::fcntl(sealed.get(), F_ADD_SEALS, F_SEAL_GROW | F_SEAL_WRITE) == 0 &&
@@ -257,12 +269,17 @@ PagedMemory* attach_part(std::string socket, char* address, uint64_t bytes,
 }
 
 void attach(void* address, size_t first_block_bytes, uint64_t total_bytes) {
-  const uint64_t room_bytes = 2 * number_in(kPluggableBytes);  // Blocks leave gaps.
+  const uint64_t room_bytes =
+      std::min(tuning::kAddressesPerPluggableByte * number_in(kPluggableBytes),
+               tuning::kMaxPluggedAddresses);
   if (first_block_bytes < total_bytes + room_bytes) {
-    address =
-        ::mmap(suggest_address(total_bytes, PROT_NONE), total_bytes + room_bytes + kGuardBytes,
-               PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (address == MAP_FAILED) exit_with_error("there are no addresses for it");
+    address = ::mmap(random_address_in(kForOwnRange), total_bytes + room_bytes + kGuardBytes,
+                     PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (address == MAP_FAILED) {
+      exit_with_error(
+          fmt::format("cannot reserve {} of addresses; lift `ulimit -v`, or lower maxmem",
+                      format_size(total_bytes + room_bytes)));
+    }
     is_carved = true;
   }
   char* const first = static_cast<char*>(address);
@@ -362,16 +379,13 @@ void* suggest_address(size_t bytes, int protection) {
   if (protection != PROT_NONE || ram != nullptr) return nullptr;
   const char* min_bytes = std::getenv(kMinRamBytes);
   if (min_bytes == nullptr || bytes < std::strtoull(min_bytes, nullptr, 10)) return nullptr;
-  uint64_t random = 0;
-  std::ignore = ::getrandom(&random, sizeof random, GRND_NONBLOCK);
-  const uint64_t address =
-      kFirstUnusedAddress + random % kUnusedAddresses / kHugePageSize * kHugePageSize;
-  return reinterpret_cast<void*>(address);  // NOLINT(*-int-to-ptr)
+  return random_address_in(kForReservations);
 }
 
 bool keep_mapped(const void* address, size_t bytes) {
   const uint64_t offset = offset_in_ram(address);
-  if (!is_carved || ram == nullptr || offset >= ram_bytes().size() + kGuardBytes) return false;
+  if (!is_carved) return is_ram(address);
+  if (ram == nullptr || offset >= ram_bytes().size() + kGuardBytes) return false;
   if (plugged != nullptr) plugged.load()->unplug(address);
   std::unique_lock lock(claims().mutex);
   const auto block = claims().blocks.extract(offset);

@@ -1,7 +1,6 @@
 #include "attach/preload/plugged_ram.h"
 
 #include <poll.h>
-#include <sys/mman.h>
 
 #include <thread>
 
@@ -41,26 +40,19 @@ Result<launch::Message> ask_host(const std::filesystem::path& sockets, const std
 
 }  // namespace
 
-// A gap follows each block, since QEMU unmaps what it takes for the rest of its own reservation.
-char* PluggedRam::find_room(size_t bytes) {
-  const std::scoped_lock lock(mutex_);
-  const auto after = [](char* end) {
-    const auto address = reinterpret_cast<uintptr_t>(end);
-    return end + (round_up(address, kHugePageSize) + kHugePageSize - address);
-  };
-  char* first = after(room_.data());
-  for (const auto& [address, block] : blocks_) {
-    if (after(first + bytes) <= address) break;
-    first = after(std::to_address(block->bytes().end()));
-  }
-  return after(first + bytes) <= std::to_address(room_.end()) ? first : nullptr;
-}
-
 Result<void*> PluggedRam::plug(size_t bytes) {
-  char* address = find_room(bytes);
-  if (address == nullptr) return fail(Code::no_space, "it is more than the guest's maxmem allows");
+  // A gap follows each block, since QEMU unmaps what it takes for the rest of its own reservation.
+  const auto end_of_last = reinterpret_cast<uintptr_t>(unused_.data());
+  const size_t gap = round_up(end_of_last, kHugePageSize) + kHugePageSize - end_of_last;
+  if (gap + bytes + 2 * kHugePageSize > unused_.size()) {
+    return fail(Code::no_space,
+                "it is far more than the guest's maxmem, or earlier DIMMs have used up the "
+                "addresses for it; migrate or restart the guest to get new ones");
+  }
   const Result<launch::Message> vm = ask_host(sockets_, launch::dimm_name(guest_, plugged_), bytes);
   if (!vm) return fail(vm);
+  char* const address = unused_.data() + gap;
+  unused_ = unused_.subspan(gap + bytes);  // Even an attempt that fails may have reached a pager.
   auto block = PagedMemory::attach({.socket = vm->text(),
                                     .bytes = bytes,
                                     .resident_bytes = vm->limit_bytes,
@@ -73,15 +65,11 @@ Result<void*> PluggedRam::plug(size_t bytes) {
   return address;
 }
 
-// Nothing within the room is ever unmapped, since Linux could put something else there.
+// The block is destroyed outside the lock, since its munmap() calls come back here.
 void PluggedRam::unplug(const void* address) {
   std::unique_lock lock(mutex_);
   const auto block = blocks_.extract(address);
   lock.unlock();
-  if (!block) return;
-  const std::span<char> bytes = block.mapped()->bytes();
-  std::ignore =
-      ::mmap(bytes.data(), bytes.size(), PROT_NONE, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 }
 
 std::shared_ptr<PagedMemory> PluggedRam::block_at(const void* address) {

@@ -63,9 +63,13 @@ DaemonLink::~DaemonLink() {
 }
 
 Result<> DaemonLink::lock() {
-  lock_ = Fd(::open(attach::lock_path(options_.socket).c_str(), O_RDONLY | O_CLOEXEC));
+  const std::string path = attach::lock_path(options_.socket);
+  lock_ = Fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!lock_) return no_daemon(options_.socket);
-  if (attach::take_lock(lock_)) return {};
+  const Result<> locked = attach::take_lock(lock_);
+  if (locked) return {};
+  if (!failed_with(locked, Code::conflict))
+    return fail(locked.error().code, path + ": " + locked.error().message);
   return fail(Code::conflict, "the VM at " + options_.socket + " has a guest already");
 }
 

@@ -131,10 +131,12 @@ Result<PageRange> receive_free(const Fd& socket) {
 
 // A hypervisor may only read the file, whose size means something to the daemon. So flock() keeps
 // other guests out, and the read lock is for is_locked(), which must not take a lock to find out.
-bool take_lock(const Fd& file) {
+Result<> take_lock(const Fd& file) {
   const struct flock whole{.l_type = F_RDLCK};
-  return ::flock(file.get(), LOCK_EX | LOCK_NB) == 0 &&
-         ::fcntl(file.get(), F_OFD_SETLK, &whole) == 0;
+  if (::flock(file.get(), LOCK_EX | LOCK_NB) == 0 && ::fcntl(file.get(), F_OFD_SETLK, &whole) == 0)
+    return {};
+  if (errno == EWOULDBLOCK) return fail(Code::conflict);
+  return fail_errno("cannot lock it (AppArmor must allow `rwk`)");
 }
 
 bool is_locked(const Fd& file) {

@@ -77,7 +77,7 @@ inline std::string lock_path(const std::string& socket_path) { return socket_pat
 inline std::string versions_path(const std::string& socket_path) {
   return socket_path + ".versions";
 }
-[[nodiscard]] bool take_lock(const Fd& file);
+Result<> take_lock(const Fd& file);  // It fails with `conflict` only if another guest has it.
 bool is_locked(const Fd& file);
 
 }  // namespace tierswap::attach

@@ -58,6 +58,8 @@ Result<> prepare_environment(const QemuCommand& command, const std::string& gues
   if (!library) return fail(library);
   if (command.asks_for_merging().value_or(is_ksm_running()))
     tell_user("tierswap: KSM cannot merge paged RAM, so this guest's pages are not shared\n");
+  if (const auto option = command.asks_for_dumps())
+    tell_user("tierswap: despite {}, QEMU's core dumps will lack the paged RAM\n", *option);
   const char* others = std::getenv("LD_PRELOAD");
   set_variable("LD_PRELOAD",
                library->string() + (others == nullptr ? "" : fmt::format(":{}", others)));

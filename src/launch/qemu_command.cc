@@ -208,6 +208,17 @@ std::optional<bool> QemuCommand::asks_for_merging() const {
   return said.empty() ? std::nullopt : std::optional(std::ranges::any_of(said, is_on));
 }
 
+std::optional<std::string> QemuCommand::asks_for_dumps() const {
+  for (const char* key : {"dump-guest-core", "dump_guest_core"}) {
+    const std::vector<std::string> said = machine_values(key);
+    if (!said.empty() && is_on(said.back())) return "dump-guest-core=on";
+  }
+  for (Properties& object : options("object", "qom-type")) {
+    if (is_on(object["dump"]) && ram_backends().contains(object["id"])) return "dump=on";
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> QemuCommand::guest_name() const {
   const std::vector<std::string> names = values("name", "guest", "guest");
   return names.empty() ? std::nullopt : std::optional(names.back());
@@ -308,6 +319,12 @@ Result<> QemuCommand::check_pageable() const {
   }
   if (std::ranges::any_of(values("object", "qom-type", "hugetlb"), is_on)) {
     return refuse("hugetlb=on", "pages are evicted 4 KiB at a time");
+  }
+  // A guest that is already running must not be kept from moving, or from being restored.
+  if (const auto option = asks_for_dumps(); option && !start().resumes()) {
+    return refuse(*option,
+                  "Linux would dump zeros for swapped-out pages. The monitor's dump-guest-memory "
+                  "has them all");
   }
   const std::set<std::string> ram = ram_backends();
   // A path may also lead to a back end through another object's link.

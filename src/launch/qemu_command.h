@@ -56,6 +56,9 @@ class QemuCommand {
   // Whether KSM is to merge its pages, if it says.
   std::optional<bool> asks_for_merging() const;
 
+  // The option that asks for the RAM to be in QEMU's core dumps, if any does.
+  std::optional<std::string> asks_for_dumps() const;
+
   // Whether the guest comes from a migration or from a saved state, instead of booting.
   bool is_incoming() const { return !arguments_of("incoming").empty(); }
 

@@ -69,6 +69,22 @@ TEST(QemuCommand, RefusesLockedMemoryInEverySpelling) {
   EXPECT_TRUE(qemu({"-overcommit", "mem-lock=off"}).check_pageable());
 }
 
+TEST(QemuCommand, RefusesToBootAGuestWhoseRamIsToBeInCoreDumps) {
+  const auto refusal = [](const QemuCommand& command) {
+    const Result<> checked = command.check_pageable();
+    return checked ? "" : checked.error().message;
+  };
+  for (const char* asks : {"q35,dump-guest-core=on", "q35,dump_guest_core=yes"}) {
+    EXPECT_THAT(refusal(qemu({"-machine", asks})), HasSubstr("dump-guest-core=on cannot"));
+    EXPECT_EQ(refusal(qemu({"-machine", asks, "-incoming", "defer"})), "");
+  }
+  EXPECT_EQ(refusal(qemu({"-M", "dump-guest-core=on", "-M", "dump-guest-core=off"})), "");
+  const char* back_end = "memory-backend-ram,id=m,size=1G,dump=on";
+  EXPECT_THAT(refusal(qemu({"-object", back_end, "-M", "memory-backend=m"})),
+              HasSubstr("dump=on cannot"));
+  EXPECT_EQ(refusal(qemu({"-object", back_end})), "") << "it is a device's memory";
+}
+
 TEST(QemuCommand, FindsTheGuestsName) {
   EXPECT_EQ(qemu({"-name", "guest=a,,b,debug-threads=on"}).guest_name(), "a,b");
   EXPECT_EQ(qemu({"-name", "web"}).guest_name(), "web");

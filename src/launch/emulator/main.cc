@@ -5,6 +5,7 @@
 #include <sys/utsname.h>
 
 #include <csignal>
+#include <sstream>
 #include <thread>
 
 #include "attach/swap_disk.h"
@@ -27,6 +28,32 @@ constexpr const char* kFileOfLibrary =
     "/tierswap: QEMU has not loaded libtierswap-preload.so, and would run unpaged. It must be "
     "dynamically linked, not setuid, and allowed to map that library";
 constexpr const char* kQemuOfRhel = "/usr/libexec/qemu-kvm";
+// Set for the program that this one has taken for QEMU, and names it.
+constexpr const char* kTakenForQemu = "TIERSWAP_TAKEN_FOR_QEMU";
+
+// This program may be installed under QEMU's name, so the search passes over it.
+Result<std::string> find_qemu(const std::string& name) {
+  if (const char* taken = std::getenv(kTakenForQemu)) {
+    return fail(Code::invalid,
+                fmt::format("{} starts tierswap-qemu, which would start it again; make it a link "
+                            "to this program, or put QEMU before it in PATH",
+                            taken));
+  }
+  std::vector<fs::path> places;
+  const char* path = std::getenv("PATH");
+  std::istringstream folders(path == nullptr ? "/bin:/usr/bin" : path);
+  for (std::string folder; std::getline(folders, folder, ':');)
+    places.push_back(fs::path(folder.empty() ? "." : folder) / name);
+  places.emplace_back(kQemuOfRhel);
+  for (const fs::path& place : places) {
+    std::error_code unknown;
+    if (fs::is_regular_file(place, unknown) && ::access(place.c_str(), X_OK) == 0 &&
+        !fs::equivalent(place, "/proc/self/exe", unknown))
+      return place.string();
+  }
+  return fail(Code::not_found,
+              fmt::format("cannot run {}: no folder of PATH has QEMU itself", name));
+}
 
 // A trial cluster has no default folder, so the one that a domain's disk names may stand in.
 fs::path socket_folder(const std::vector<SwapDisk>& disks) {
@@ -98,6 +125,8 @@ Result<std::vector<std::string>> page_ram(QemuCommand& command, const pb::VmLimi
 
 // Returns only on failure.
 Result<> become_qemu(QemuCommand& command) {
+  const Result<std::string> qemu = find_qemu(command.words().front());
+  if (!qemu) return fail(qemu);
   Result<std::vector<SwapDisk>> disks = command.swap_disks();
   if (!disks) return fail(disks);
   // A guest that is already running must not be kept from moving, or from being restored.
@@ -128,10 +157,9 @@ Result<> become_qemu(QemuCommand& command) {
     if (const Result<> refused = is_paged ? Result<>() : refuse_post_copy(); !refused)
       return refused;
   }
-  const Result<> failure = exec_program(words);
-  words.front() = kQemuOfRhel;
-  std::ignore = exec_program(std::move(words));
-  return failure;
+  words.front() = *qemu;
+  ::setenv(kTakenForQemu, qemu->c_str(), 1);
+  return exec_program(std::move(words));
 }
 
 // libvirt quotes the message of an emulator that has ended only if it had connected by then.

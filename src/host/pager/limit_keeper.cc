@@ -7,7 +7,7 @@ namespace tierswap {
 
 LimitKeeper::LimitKeeper(const MemoryBackend& backend, GuestMemory& memory, Frames& frames,
                          const Evictor& evictor, DirectLoader& loader, ResidentLimits limits,
-                         std::function<void()> on_changed)
+                         EnclosureFinder finder, std::function<void()> on_changed)
     : space_(backend.space),
       sharing_(backend.budget.sharing()),
       account_(backend.throttle),
@@ -19,7 +19,8 @@ LimitKeeper::LimitKeeper(const MemoryBackend& backend, GuestMemory& memory, Fram
       limits_(limits) {
   const std::optional<uint32_t> last = memory.noted_limit();
   set_limit(last.value_or(0));
-  membership_.emplace(backend.budget, static_cast<User&>(*this), last.has_value());
+  membership_.emplace(backend.budget, static_cast<User&>(*this), last.has_value(),
+                      std::move(finder));
 }
 
 void LimitKeeper::set_limits(ResidentLimits limits) {

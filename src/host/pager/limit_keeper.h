@@ -19,7 +19,7 @@ class LimitKeeper final : MemoryBudget::User {
   // `frames` must already hold the guest's present pages. Call set_limits() next.
   LimitKeeper(const MemoryBackend& backend, GuestMemory& memory, Frames& frames,
               const Evictor& evictor, DirectLoader& loader, ResidentLimits limits,
-              std::function<void()> on_changed);
+              EnclosureFinder finder, std::function<void()> on_changed);
 
   void set_limits(ResidentLimits limits);
   uint32_t owed() const { return std::max<int64_t>(frames_.limit() - target_, 0); }

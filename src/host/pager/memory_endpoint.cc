@@ -16,6 +16,7 @@
 #include "host/pager/pager.h"
 #include "host/pager/stopped_guest.h"
 #include "host/pager/tuning.h"
+#include "host/swap/cgroups.h"
 #include "host/swap/tuning.h"
 #include "io/linux/unix_listener.h"
 #include "io/signal.h"
@@ -111,6 +112,7 @@ class Endpoint final : public MemoryEndpoint {
                                   ? guest_->memory.pages()
                                   : minimum_of(guest_->memory, *wanted, changes.quota_bytes());
       if (const Result<> fits = reservation_.check(minimum); !fits) co_return fits;
+      if (const Result<> fits = check_cgroups(minimum); !fits) co_return fits;
       reserve(std::max(minimum, minimum_of(guest_->memory)));
     }
     // A crash may leave the old quota or the new one. The higher entitlement works with both.
@@ -167,6 +169,7 @@ class Endpoint final : public MemoryEndpoint {
     LinuxGuestMemory& memory;
     Pager pager;
     Link link;
+    EnclosureFinder cgroups;
     bool has_hung_up = false;
     bool has_all_pages = false;
     bool is_leaving = false;
@@ -198,8 +201,10 @@ class Endpoint final : public MemoryEndpoint {
   }
 
   // Returns whether the guest is to be released.
-  Task<bool> page(LinuxGuestMemory::Link link, LinuxGuestMemory& memory, Link kind) {
-    Guest guest{link.socket, memory, {loop_, backend_, memory, in_force(memory)}, kind};
+  Task<bool> page(LinuxGuestMemory::Link link, LinuxGuestMemory& memory, Link kind,
+                  EnclosureFinder cgroups) {
+    Guest guest{
+        link.socket, memory, {loop_, backend_, memory, in_force(memory), cgroups}, kind, cgroups};
     guest_ = &guest;
     const Deferred detach([this] { guest_ = nullptr; });
     std::ostringstream hot;  // Unlike an iterator, this does not throw if a read fails.
@@ -278,6 +283,21 @@ class Endpoint final : public MemoryEndpoint {
     spec.set_quota_bytes(changes.quota_bytes());
     const Result<> fits = Pager::admit(spec, pages, wanted->entitlement);
     return fits ? wanted : fail(fits);
+  }
+
+  // A guest gets its minimum whatever its cgroups allow, so Linux would kill it.
+  Result<> check_cgroups(int64_t minimum) const {
+    const int64_t held = guest_->pager.held_pages();
+    if (minimum <= std::max(held, minimum_of(guest_->memory))) return {};
+    for (const Enclosure& cgroup : guest_->cgroups().value_or(std::vector<Enclosure>())) {
+      const int64_t room = std::max<int64_t>(held + cgroup.limit - cgroup.used, 0);
+      if (minimum <= room) continue;
+      return fail(Code::conflict, fmt::format("the guest of {} would need {} of memory, and {} has "
+                                              "room for {}; raise that cgroup's limit first",
+                                              name(), format_size(minimum * kPageSize), cgroup.name,
+                                              format_size(room * kPageSize)));
+    }
+    return {};
   }
 
   Task<> accept_loop() {
@@ -369,7 +389,8 @@ class Endpoint final : public MemoryEndpoint {
     leave_hello_note(path_, note);
     const PageRange may_be_huge{0, (*memory)->pages_per_huge_page() ? (*memory)->pages() : 0};
     attach::send_notice(socket, attach::Notice{attach::Notice::Kind::admitted, may_be_huge});
-    const bool has_all_pages = co_await page(link, **memory, kind);
+    const bool has_all_pages =
+        co_await page(link, **memory, kind, [id = process.id] { return cgroup_limits_of(id); });
     // No page may be evicted from a guest that can find a release among its notices.
     if (has_all_pages) remove_hello_note(path_);
     if (has_all_pages && (*memory)->try_release()) {

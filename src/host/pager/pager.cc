@@ -23,14 +23,16 @@ namespace tierswap {
 // Owns the pager's parts, and passes each event to the part that handles it.
 class Pager::Parts {
  public:
-  Parts(Loop& loop, MemoryBackend backend, GuestMemory& memory, ResidentLimits limits)
+  Parts(Loop& loop, MemoryBackend backend, GuestMemory& memory, ResidentLimits limits,
+        EnclosureFinder finder)
       : loop_(loop),
         backend_(backend),
         memory_(memory),
         owned_frames_(deleted_on_worker(
             loop, std::make_unique<Frames>(memory, backend.cache, backend.backpressure,
                                            backend.policy.make_resident_set(memory.pages()), 0))),
-        limits_(limits) {
+        limits_(limits),
+        finder_(std::move(finder)) {
     tasks_.spawn(run());
   }
 
@@ -99,7 +101,7 @@ class Pager::Parts {
     tasks_.spawn(rank_adopted(std::move(present)));
     collector_.check_all();
     tasks_.spawn(claim_pages());
-    limit_keeper_.emplace(backend_, memory_, frames_, evictor_, direct_, limits_,
+    limit_keeper_.emplace(backend_, memory_, frames_, evictor_, direct_, limits_, finder_,
                           [this] { on_frames_changed(); });
     absent_.reset();
     limit_keeper_->set_limits(limits_);
@@ -297,6 +299,7 @@ class Pager::Parts {
   // It runs once the parts below it have been destroyed.
   Deferred<Callback> on_detached_{[this] { backend_.cache.note_detached(); }};
   ResidentLimits limits_;
+  EnclosureFinder finder_;
   bool has_faulted_ = false;
   Signal stirred_{loop_};  // It may have faulted, or be over its limit.
   // Until it knows what the guest holds.
@@ -349,8 +352,9 @@ Result<> Pager::admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_li
   return {};
 }
 
-Pager::Pager(Loop& loop, MemoryBackend backend, GuestMemory& memory, ResidentLimits limits)
-    : parts_(std::make_unique<Parts>(loop, backend, memory, limits)) {}
+Pager::Pager(Loop& loop, MemoryBackend backend, GuestMemory& memory, ResidentLimits limits,
+             EnclosureFinder finder)
+    : parts_(std::make_unique<Parts>(loop, backend, memory, limits, std::move(finder))) {}
 
 Pager::~Pager() = default;
 

@@ -36,8 +36,9 @@ class Pager {
                         uint32_t pages_admitted = 0);
 
   // For an admitted guest, whether new or attaching again. Stored pages that are not this guest's
-  // are freed.
-  Pager(Loop& loop, MemoryBackend backend, GuestMemory& memory, ResidentLimits limits);
+  // are freed. The guest is also kept within the enclosures that `finder` finds.
+  Pager(Loop& loop, MemoryBackend backend, GuestMemory& memory, ResidentLimits limits,
+        EnclosureFinder finder = {});
   ~Pager();
 
   // The destructor waits for other threads, which a hung drive can hold up for good. This stops the

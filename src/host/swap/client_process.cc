@@ -11,6 +11,8 @@
 #include <iterator>
 #include <sstream>
 
+#include "host/swap/cgroups.h"
+
 namespace tierswap {
 namespace {
 
@@ -36,20 +38,6 @@ std::optional<uint64_t> start_of(pid_t id) {
   }
   if (fields[kState] == "Z" && fields[kThreads] == "1") return std::nullopt;
   return std::strtoull(fields[kStarted].c_str(), nullptr, 10);
-}
-
-// Only version 2 of cgroups counts, since a process that version 1 has frozen cannot be killed.
-bool is_frozen(pid_t id) {
-  constexpr std::string_view kUnified = "0::";
-  std::ifstream groups(fmt::format("/proc/{}/cgroup", id));
-  for (std::string group; std::getline(groups, group);) {
-    if (!group.starts_with(kUnified)) continue;
-    std::ifstream events("/sys/fs/cgroup" + group.substr(kUnified.size()) + "/cgroup.events");
-    for (std::string event; std::getline(events, event);) {
-      if (event == "frozen 1") return true;
-    }
-  }
-  return false;
 }
 
 bool may_be_equal(uint64_t started, uint64_t other) {

@@ -3,14 +3,17 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/limits.h"
 #include "base/size.h"
 #include "host/swap/tuning.h"
+#include "io/on_worker.h"
 
 namespace tierswap {
 
-MemoryBudget::Membership::Membership(MemoryBudget& budget, User& user, bool returns)
+MemoryBudget::Membership::Membership(MemoryBudget& budget, User& user, bool returns,
+                                     EnclosureFinder finder)
     : budget_(budget), user_(user) {
   user.describe(share_);
   share_.target = share_.protected_level = returns ? user.limit() : share_.entitlement;
@@ -20,7 +23,31 @@ MemoryBudget::Membership::Membership(MemoryBudget& budget, User& user, bool retu
     entitlement_ = share_.entitlement;
   }
   budget_.members_.push_back(this);
+  if (finder) {
+    note(finder());  // Before anything is granted.
+    tasks_.spawn(follow_enclosures(std::move(finder)));
+  }
   budget_.changed_.notify();
+}
+
+// If they cannot be read, the last reading stands.
+void MemoryBudget::Membership::note(const Result<std::vector<Enclosure>>& found) {
+  if (!found) return;
+  enclosures_.clear();
+  for (const Enclosure& enclosure : *found) {
+    enclosures_.insert(enclosure.name);
+    int64_t of_others = enclosure.used;
+    for (const Membership* member : budget_.within(enclosure.name))
+      of_others -= member->user_.held();
+    budget_.rooms_[enclosure.name] = enclosure.limit - std::max<int64_t>(of_others, 0);
+  }
+}
+
+Task<> MemoryBudget::Membership::follow_enclosures(EnclosureFinder finder) {
+  for (;;) {
+    co_await budget_.loop_.sleep(tuning::kEnclosurePollInterval);
+    note(co_await on_worker(budget_.loop_, finder));
+  }
 }
 
 // If the user's guest lives on, an Absentee takes its place before the loop's next turn.
@@ -245,6 +272,47 @@ void MemoryBudget::update_in_force() {
   if (held && absentees_ > 0) allowance_ = of_members;
 }
 
+std::vector<MemoryBudget::Membership*> MemoryBudget::within(const std::string& enclosure) const {
+  auto found = members_ | std::views::filter([&](const Membership* member) {
+                 return member->enclosures_.contains(enclosure);
+               });
+  return {found.begin(), found.end()};
+}
+
+// What it can be granted before another user in one of its enclosures has given frames up.
+int64_t MemoryBudget::room_left_for(const Membership& member) const {
+  int64_t left = INT64_MAX;
+  for (const std::string& enclosure : member.enclosures_) {
+    int64_t minimums = 0;
+    int64_t limits = 0;
+    for (const Membership* other : within(enclosure)) {
+      minimums += other->share_.minimum;
+      limits += other->user_.limit();
+    }
+    left = std::min(left, std::max(rooms_.at(enclosure), minimums) - limits);
+  }
+  return left;
+}
+
+// An enclosure's room goes to the entitlements first. Its users share what those and the present
+// loans leave, and each borrower answers for all that is missing.
+void MemoryBudget::bound_by_enclosures() {
+  std::erase_if(rooms_, [this](const auto& each) { return within(each.first).empty(); });
+  const auto claim_of = [](const MemoryShare* share) {
+    return std::max(share->limit, share->entitlement);
+  };
+  for (const auto& [enclosure, room] : rooms_ | std::views::reverse) {  // The innermost first.
+    std::vector<MemoryShare*> shares;
+    for (Membership* member : within(enclosure)) shares.push_back(&member->share_);
+    scale_entitlements(shares, room);
+    int64_t left = room;
+    for (const MemoryShare* share : shares) left -= claim_of(share);
+    const int64_t part = std::min(left, left / std::ssize(shares));
+    for (MemoryShare* share : shares)
+      share->maximum = std::clamp(claim_of(share) + part, share->entitlement, share->maximum);
+  }
+}
+
 std::vector<MemoryShare*> MemoryBudget::describe_all() {
   if (absentees_ == 0) allowance_ = total();
   std::vector<MemoryShare*> shares;
@@ -253,6 +321,7 @@ std::vector<MemoryShare*> MemoryBudget::describe_all() {
     shares.push_back(&member->share_);
   }
   scale_entitlements(shares, total());
+  bound_by_enclosures();
   return shares;
 }
 
@@ -273,8 +342,9 @@ void MemoryBudget::move_limits() {
        {&MemoryShare::minimum, &MemoryShare::protected_level, &MemoryShare::target}) {
     for (const Membership* member : members_) {
       const int64_t limit = member->user_.limit();
-      const int64_t more =
+      const int64_t affordable =
           std::min(std::min(member->share_.*level, member->share_.target) - limit, unused);
+      const int64_t more = std::min(affordable, room_left_for(*member));
       if (more <= 0) continue;
       member->user_.move_limit_to(limit + more);
       unused -= more;

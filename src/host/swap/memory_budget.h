@@ -6,15 +6,19 @@
 // raised only with frames that another user has really given up. A higher budget comes into force
 // before any of it is granted. A lower one, as when a lender exits, comes into force once the users
 // are within it, and nobody grows meanwhile.
+//
+// The users within an Enclosure are likewise kept within its room, as far as their minimums allow.
 #pragma once
 
 #include <functional>
 #include <list>
 #include <map>
+#include <set>
 
 #include "base/result.h"
 #include "format/status.pb.h"
 #include "host/placement/balancer.h"
+#include "host/swap/enclosure.h"
 #include "io/signal.h"
 
 namespace tierswap {
@@ -48,7 +52,7 @@ class MemoryBudget {
   class Membership {
    public:
     // A new user has a limit of zero. One that returns after a restart has its last limit.
-    Membership(MemoryBudget& budget, User& user, bool returns);
+    Membership(MemoryBudget& budget, User& user, bool returns, EnclosureFinder finder = {});
     Membership(const Membership&) = delete;
     ~Membership();
 
@@ -59,11 +63,16 @@ class MemoryBudget {
 
    private:
     friend class MemoryBudget;
+    void note(const Result<std::vector<Enclosure>>& found);
+    Task<> follow_enclosures(EnclosureFinder finder);
+
     MemoryBudget& budget_;
     User& user_;
     MemoryShare share_;
     int64_t entitlement_ = 0;  // At the last update. The share's may have been scaled.
     int64_t overdraft_ = 0;
+    std::set<std::string> enclosures_;
+    Scope tasks_;
   };
 
   class Reservation;
@@ -139,6 +148,9 @@ class MemoryBudget {
   uint64_t published_bytes() const;
   void put_in_force(int64_t pages);
   void update_in_force();
+  std::vector<Membership*> within(const std::string& enclosure) const;
+  int64_t room_left_for(const Membership& member) const;
+  void bound_by_enclosures();
   std::vector<MemoryShare*> describe_all();
   void fit();
   void move_limits();
@@ -155,6 +167,7 @@ class MemoryBudget {
   // had just had: their own, and when.
   std::map<std::string, std::pair<int64_t, Time>> just_ended_;
   std::list<Membership*> members_;
+  std::map<std::string, int64_t> rooms_;  // What the members within each enclosure may hold.
   uint32_t absentees_ = 0;
   std::map<const Reservation*, int64_t> absent_limits_;  // Those that are known.
   int64_t allowance_ = 0;  // The part of the budget that no absentee can be holding.

@@ -29,6 +29,13 @@ constexpr Duration kStallMeterStep = 10ms;
 // guest's, waits because it asks for too much, and not because it is served slowly.
 constexpr double kThrashingPagesPerSecond = 1000;
 
+// A guest's cgroups are read this often. That takes a worker some tens of microseconds for each.
+constexpr Duration kEnclosurePollInterval = 250ms;
+// So much of a cgroup's limit, and one part in so many more, is left for what its processes take
+// between two readings, for their code, and for the copy with which a huge page is made.
+constexpr int64_t kCgroupReserveBytes = 32 * kMiB;
+constexpr int64_t kCgroupBytesPerReservedByte = 64;
+
 // A throttled VM gets its next pages this often.
 constexpr Duration kThrottleRefillInterval = 20ms;
 // A VM may save up its swap rate for this long.

@@ -1,0 +1,20 @@
+// Reads a process's cgroups, of version 2 only. Any thread may call it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+
+#include "host/swap/enclosure.h"
+
+namespace tierswap {
+
+// False if that cannot be read. A process that version 1 has frozen cannot be killed.
+bool is_frozen(pid_t process);
+
+// Those of its cgroup and that one's ancestors that have a `memory.max` or `memory.high`. Linux
+// charges them for the pages that the daemon installs in the process. `root` holds proc and sys.
+Result<std::vector<Enclosure>> cgroup_limits_of(pid_t process,
+                                                const std::filesystem::path& root = "/");
+
+}  // namespace tierswap

@@ -627,6 +627,12 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N2301](2301-n2301-two-planted-bugs-had-become-harmless.md) | Two planted bugs had become harmless | Fixed |
 | [N2302](2302-n2302-six-seeds-that-are-not-traced.md) | Six failing seeds that are not traced | Open |
 | [N2303](2303-n2303-a-tight-pool-loses-a-node.md) | Guests wait for seconds when a tight pool loses a node | Open |
+| [N2440](2440-n2440-a-live-update-gives-a-guest-blank-ram.md) | A live update gives a paged guest blank RAM | Fixed |
+| [N2441](2441-n2441-addresses-of-paged-memory-are-used-twice.md) | Addresses of paged memory are used twice | Fixed |
+| [N2442](2442-n2442-a-loan-gets-a-guest-killed-by-its-cgroup.md) | A loan gets a guest killed by its cgroup | Fixed |
+| [N2443](2443-n2443-a-core-silently-lacks-the-ram.md) | A core dump silently lacks the guest's RAM | Fixed |
+| [N2444](2444-n2444-the-emulator-executes-itself.md) | `tierswap-qemu` under QEMU's name executes itself for ever | Fixed |
+| [N2445](2445-n2445-a-refused-lock-passes-for-a-guest.md) | A refused lock passes for another guest | Fixed |
 | [N2420](2420-n2420-a-daemon-that-cannot-find-pins-loses-stores.md) | A daemon that cannot find pins evicts all the same | Fixed |
 | [N2421](2421-n2421-the-search-for-pins-moves-pages-off-their-node.md) | The search for pins moves pages off their NUMA node | Fixed |
 | [N2422](2422-n2422-paged-ram-ignores-a-cpuset-and-numactl.md) | Paged RAM ignores a guest's cpuset, and `numactl` | Fixed |

@@ -4,7 +4,6 @@ import contextlib
 import struct
 from pathlib import Path
 
-from tests.harness.known_bugs import known_bug
 from tests.harness.nbd_client import PAGE, READ, NbdClient
 from tests.harness.processes import wait_until
 from tests.operations import last_release_test
@@ -31,7 +30,6 @@ class UnsealedLog(last_release_test.UpgradeTest):
         with Path(self.before[WITNESS], "nvm0").open("rb") as old, self.nvm.open("rb") as new:
             return [at for at in range(0, self.nvm.stat().st_size, PAGE) if (block := new.read(PAGE)) != old.read(PAGE) and is_batch(block)]
 
-    @known_bug("N1512", "the page is stale", is_race=True)
     def test_damage_to_that_record_is_noticed(self) -> None:
         """The witness's disk is as a power cut leaves it before the journal has the record, but the log's block is zeros."""
         self.start(etcd_nodes=1, pool_nodes=2)

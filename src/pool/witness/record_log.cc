@@ -6,7 +6,6 @@
 #include <mutex>
 
 #include "base/rare_path.h"
-#include "format/checksum.h"
 #include "pool/store/changes.h"
 #include "pool/witness/record_ring.h"
 #include "pool/witness/tuning.h"
@@ -15,6 +14,7 @@ namespace tierswap {
 namespace {
 
 constexpr uint64_t kFramingBytesPerRecord = 16;  // An upper bound.
+constexpr uint64_t kKeyOfUnusedRing = 0;
 
 // Several records of one host as one. Its size is bounded by the segments that they change.
 class FoldedRecord {
@@ -216,10 +216,12 @@ void RecordLog::claim_extents() {
 // A disk that is too full for a log does without, until a later start.
 Task<bool> RecordLog::open() {
   pb::PoolChange::RecordLog log = state_.record_log();
-  const bool has_seals =
-      !log.extents().empty() && log.first_batch() >= RecordRing::kFirstSealedNumber;
-  Task<Findings> reading = has_seals ? read_sealed_ring(log) : read_unsealed_ring(log);
-  const Findings found = co_await reading;
+  Findings found{.is_certain = true};
+  if (!log.extents().empty() && log.key() != kKeyOfUnusedRing) {
+    const bool has_seals = log.first_batch() >= RecordRing::kFirstSealedNumber;
+    Task<Findings> reading = has_seals ? read_sealed_ring(log) : read_unsealed_ring(log);
+    found = co_await reading;
+  }
   replay(found.batches);
   const uint64_t end =
       std::max(found.end_in(log), machine_.rollback_marker.last_logged_batch() + 1);
@@ -239,10 +241,11 @@ Task<bool> RecordLog::open() {
   std::vector<uint64_t> offsets;
   for (const uint32_t extent : log.extents())
     offsets.push_back(journal_.offset_of(ExtentId{extent}));
-  log.set_key(machine_.loop.random());
+  const uint64_t key = machine_.loop.random() | 1;
+  log.set_key(found.is_sealed ? key : kKeyOfUnusedRing);
   log.set_first_batch(end);
   journal_.append(pool_change::record_log(log));
-  RecordRing ring(std::move(offsets), journal_.extent_bytes(), log.key());
+  RecordRing ring(std::move(offsets), journal_.extent_bytes(), key);
   if (found.is_sealed) {
     use(std::move(ring), end);
   } else {
@@ -262,6 +265,7 @@ Task<> RecordLog::blank_and_use(RecordRing ring, uint64_t first_batch) {
     if (!written) co_return warn_of_giving_up(written.error());
   }
   pb::PoolChange::RecordLog moved;
+  moved.set_key(ring.key());
   moved.set_first_batch(std::max(first_batch, RecordRing::kFirstSealedNumber));
   journal_.append(pool_change::record_log(moved));
   co_await journal_.durable();
@@ -303,17 +307,12 @@ Task<RecordLog::Findings> RecordLog::read_sealed_ring(const pb::PoolChange::Reco
   co_return findings;
 }
 
-// Without seals a misread batch looks like a torn one, and two reads that agree are the best
-// evidence. A batch with a right checksum counts, whichever read found it.
+// Without seals, a misread batch looks like one that was never written, however many reads agree.
+// A batch with a right checksum counts, whichever read found it.
 Task<RecordLog::Findings> RecordLog::read_unsealed_ring(const pb::PoolChange::RecordLog& found) {
   Findings findings;
-  std::set<uint64_t> whole_reads;
-  for (int read = 0; read < tuning::kMaxRecordLogReads && !findings.is_certain; ++read) {
-    const Salvaged ring = co_await read_ring(found);
-    findings.batches.merge(RecordRing::scan(ring.bytes, found));
-    findings.is_certain =
-        ring.unreadable.empty() && !whole_reads.insert(checksum(ring.bytes)).second;
-  }
+  for (int read = 0; read < tuning::kMaxRecordLogReads; ++read)
+    findings.batches.merge(RecordRing::scan((co_await read_ring(found)).bytes, found));
   co_return findings;
 }
 

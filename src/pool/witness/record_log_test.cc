@@ -4,6 +4,8 @@
 #include "format/checksum.h"
 #include "format/plain.h"
 #include "pool/manager/test_pool.h"
+#include "pool/store/changes.h"
+#include "pool/witness/record_log.h"
 #include "pool/witness/record_ring.h"
 
 namespace tierswap {
@@ -233,6 +235,47 @@ TEST(UnsealedRing, StillYieldsItsBatches) {
   Bytes ring = Bytes(kBlockSize, '\0') + Bytes(view_of(header)) + payload;
   ring.resize(3 * kBlockSize);
   EXPECT_EQ(RecordRing::scan(ring, log).at(2).records(0), batch.records(0));
+}
+
+struct UnsealedLog : LoggedRecord {
+  // Leaves the stopped node's journal as release 0.2.0 wrote it.
+  UnsealedLog() {
+    pool.world.run_for(1s);
+    pool.kill(0);
+    node.boot();
+    PoolState state(kSegmentsPerCatalogPart);
+    Journal journal(node.machine(), state, journal_options({"test"}, node.disk.size()));
+    EXPECT_TRUE(pool.world.run(journal.open()));
+    RecordLog(node.machine(), journal, state).claim_extents();
+    EXPECT_TRUE(pool.world.run(journal.start()));
+    pb::PoolChange::RecordLog log = state.record_log();
+    log.set_first_batch(1);
+    node.rollback_marker.logged_batch = 0;
+    journal.append(pool_change::record_log(log));
+    journal.set_incarnation(journal.counter().incarnation);
+    pool.world.run_for(1s);
+    node.kill();
+  }
+};
+
+TEST_F(UnsealedLog, IsNotBelievedAfterAReboot) {
+  node.lose_power();
+  expect_other_ids_after_a_start();
+}
+
+TEST_F(UnsealedLog, IsConfirmedByTheRollbackMarker) {
+  pool.start(0);
+  EXPECT_TRUE(has_everything());
+}
+
+TEST_F(UnsealedLog, IsNotSuspectedAfterAPowerCutWhileItGetsItsSeals) {
+  pool.world.etcd.down = true;
+  node.disk.write_latency = 100ms;
+  pool.start(0);
+  node.lose_power();
+  pool.world.etcd.down = false;
+  pool.start(0);
+  EXPECT_TRUE(has_everything());
 }
 
 TEST_F(LoggedRecord, IsNotSuspectedInWhatEarlierBootsHaveLeft) {

@@ -37,6 +37,7 @@ class RecordRing {
   // The write that leaves one of the ring's extents with seals and no batch.
   NvmWrite blank(size_t extent) const;
 
+  uint64_t key() const { return key_; }
   uint64_t size() const { return offsets_.size() * extent_bytes_; }
   uint64_t used() const { return starts_.empty() ? 0 : end_ - starts_.begin()->second; }
   bool has_room_for(uint64_t payload_bytes) const;

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "pool/manager/test_pool.h"
-#include "sim/run/test_known_bug.h"
 
 namespace tierswap::sim {
 namespace {
@@ -36,14 +35,23 @@ TEST(ReplacedPoolNode, NorWhileItIsCutFromTheSecond) {
 }
 
 TEST(ReplacedPoolNode, NorWhileItIsCutFromEtcdToo) {
-  expect_known_bug("N1861", "the first daemon's copy counts", [] {
-    Replacement run(/*partner_has_etcd=*/false);
-    EXPECT_FALSE(run.owner.put(0, 1, 1)) << "the first daemon's copy counts";
-  });
+  Replacement run(/*partner_has_etcd=*/false);
+  EXPECT_FALSE(run.owner.put(0, 1, 1)) << "the first daemon's copy counts";
+  EXPECT_FALSE(run.owner.put(1, 0, 2)) << "it counts as the partner's";
 }
 
 TEST(ReplacedPoolNode, NorIfTheHostCarriesThePut) {
   Replacement run;
+  pb::Request request;
+  request.mutable_relay();
+  *request.mutable_relay()->mutable_others_version() = run.owner.call(0, request).relay().version();
+  request.mutable_put_segment()->set_data("data");
+  request.mutable_put_segment()->set_checksum(checksum("data"));
+  EXPECT_TRUE(failed_with(outcome(run.owner.call(1, request)), Code::conflict));
+}
+
+TEST(ReplacedPoolNode, NorIfTheHostCarriesItToAPartnerWithoutEtcd) {
+  Replacement run(/*partner_has_etcd=*/false);
   pb::Request request;
   request.mutable_relay();
   *request.mutable_relay()->mutable_others_version() = run.owner.call(0, request).relay().version();

@@ -50,8 +50,13 @@ const Command kDaemons([](CLI::App& program) {
   // one.
   host.get_option("--config")->required(false);
 
-  add_daemon<PoolNodeConfig>(program, "pool-node", "Serve this machine's NVM as part of the pool",
-                             run_pool_node);
+  add_daemon<PoolNodeConfig>(
+      program, "pool-node", "Serve this machine's NVM as part of the pool",
+      [take_over](const PoolNodeConfig& config) { return run_pool_node(config, *take_over); })
+      .add_flag("--take-over", *take_over,
+                "Move the pool node to this machine. Copies that this disk lacks are given up. If "
+                "the other machine's daemon still runs, a peer that reaches neither etcd nor this "
+                "machine counts it as one of a new page's two copies");
 
   define_etcd_member(program);
 });

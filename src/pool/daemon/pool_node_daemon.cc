@@ -74,7 +74,7 @@ Result<> check_number(const PoolNodeConfig& config, const std::string& listed,
 
 }  // namespace
 
-Result<> run_pool_node(const PoolNodeConfig& config) {
+Result<> run_pool_node(const PoolNodeConfig& config, bool takes_over) {
   const PoolNodeId id{config.id};
   if (Result<> own = check_identity(config.tls, node_name(id)); !own) return own;
   const Result<Fd> lock = take_lock(node_lock(config.runtime));
@@ -89,14 +89,14 @@ Result<> run_pool_node(const PoolNodeConfig& config) {
   if (!real) return fail(real);
 
   KeyUpdater keys(loop, real->machine().etcd, config.tls, node_name(id), config.etcd_tls);
-  PoolNode node(real->machine(),
-                {.cluster = config.cluster,
-                 .id = id,
-                 .listen = config.listen,
-                 .advertise = config.address(),
-                 .certificate = read_file(config.tls.certificate),
-                 .check_number = std::bind_front(check_number, config),
-                 .answer_about_keys = std::bind_front(&KeyUpdater::answer, &keys)});
+  PoolNode node(real->machine(), {.cluster = config.cluster,
+                                  .id = id,
+                                  .listen = config.listen,
+                                  .advertise = config.address(),
+                                  .certificate = read_file(config.tls.certificate),
+                                  .check_number = std::bind_front(check_number, config),
+                                  .answer_about_keys = std::bind_front(&KeyUpdater::answer, &keys),
+                                  .runs_on = {this_machine(config), takes_over}});
   const auto metrics_server =
       MetricsServer::open(loop, config.metrics, [&] { return report_health(loop, node, keys); });
   if (!metrics_server) return fail(metrics_server);

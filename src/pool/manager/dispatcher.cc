@@ -203,6 +203,7 @@ Task<pb::Reply> PeerDispatcher::answer(PoolNodeId caller, pb::Request request, P
   // host's put may rest on it.
   if (membership_.has_left(caller) && (!membership_.drains_again(caller) || is_relayed(request)))
     co_return retired(state_, node_name(caller));
+  peers_.note_start(caller, request.inventory_version());
   if (is_relayed(request) && co_await is_replaced(peers_, caller, request.inventory_version()))
     co_return error_reply({Code::conflict, "another process serves as " + node_name(caller)});
   Bytes receipt = std::move(checked.receipt);

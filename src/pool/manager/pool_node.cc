@@ -162,7 +162,7 @@ struct PoolNode::Parts {
         journal(machine, state, journal_options(options, machine.nvm.size())),
         store(machine.loop, machine.nvm, journal, state),
         record_log(machine, journal, state),
-        boot(machine, journal, state, options.id, options.certificate) {}
+        boot(machine, journal, state, options.id, options.certificate, options.runs_on) {}
 
   Machine machine;
   const PoolNodeOptions options;
@@ -181,7 +181,7 @@ struct PoolNode::Parts {
   Scope scope;
 
   Task<Result<>> claim_number();
-  Task<> check_disk();
+  Task<Result<>> check_disk();
   Task<> join_pool();
 };
 
@@ -209,11 +209,14 @@ Task<Result<>> PoolNode::Parts::claim_number() {
   }
 }
 
-Task<> PoolNode::Parts::check_disk() {
+Task<Result<>> PoolNode::Parts::check_disk() {
   const bool has_whole_log = co_await record_log.open();
   manager->ledgers.fold_log();
-  if (co_await boot.examine(has_whole_log)) co_await manager->begin_catch_up();
+  const Result<bool> has_lost_data = co_await boot.examine(has_whole_log);
+  if (!has_lost_data) co_return fail(has_lost_data);
+  if (*has_lost_data) co_await manager->begin_catch_up();
   co_await boot.commit();
+  co_return {};
 }
 
 Task<> PoolNode::Parts::join_pool() {
@@ -287,7 +290,7 @@ Task<Result<>> PoolNode::start() {
   record_log.claim_extents();
   manager = std::make_unique<Manager>(machine, journal, state, store, record_log, options);
   if (const auto started = co_await journal.start(); !started) co_return started;
-  co_await parts_->check_disk();
+  if (const auto checked = co_await parts_->check_disk(); !checked) co_return checked;
   co_await parts_->join_pool();
 
   manager->start();

@@ -12,6 +12,7 @@
 #include "io/machine.h"
 #include "journal/journal.h"
 #include "pool/repair/tuning.h"
+#include "pool/witness/pool_machine.h"
 
 namespace tierswap {
 
@@ -33,6 +34,7 @@ struct PoolNodeOptions {
   // Sees each request first, and returns nothing unless it is about the daemon's key files.
   std::function<std::optional<pb::Reply>(const std::string& caller, const pb::Request&)>
       answer_about_keys{};
+  PoolMachine runs_on{};
 };
 
 // What it takes to open the node's disk.

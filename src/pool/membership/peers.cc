@@ -88,6 +88,7 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
     co_return error_reply({Code::unreachable, reply.error_message()});
   }
   found = links_.find(node);
+  note_start(node, reply.inventory_version());
   if (is_replaced(node, reply.inventory_version())) {
     found->second.version_connection = 0;
     co_return error_reply({Code::unreachable, "another process serves as " + node_name(node)});
@@ -128,6 +129,13 @@ void Peers::note_disk_records(const std::map<std::string, pb::DiskRecord>& recor
     link.issued = found == records.end() ? 0 : found->second.issued();
     link.boot = found == records.end() ? 0 : found->second.boot();
   }
+}
+
+void Peers::note_start(PoolNodeId node, const pb::InventoryVersion& version) {
+  const auto found = links_.find(node);
+  if (found == links_.end() || version.incarnation() <= found->second.issued) return;
+  found->second.issued = version.incarnation();
+  found->second.boot = version.boot();
 }
 
 bool Peers::is_replaced(PoolNodeId node, const pb::InventoryVersion& version) const {

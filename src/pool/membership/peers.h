@@ -85,8 +85,10 @@ class Peers {
   bool is_vouched_for(PoolNodeId node) const;  // By a peer that still reaches it.
   std::map<PoolNodeId, Hearsay> distant() const;
 
-  // A daemon that is cut off from etcd may not know that it has a successor. It counts as down.
+  // A daemon that is cut off from etcd may not know that it has a successor. It counts as down
+  // once etcd's records, or any message from the successor, have shown that here.
   void note_disk_records(const std::map<std::string, pb::DiskRecord>& records);
+  void note_start(PoolNodeId node, const pb::InventoryVersion& version);
   bool is_replaced(PoolNodeId node, const pb::InventoryVersion& version) const;
 
   // For SilenceLog. A silence grows only until the peer is absent.
@@ -112,7 +114,7 @@ class Peers {
     uint64_t version_connection = 0;  // On a later connection, the node may have restarted.
     Time heard_at;
     Duration forgiven{};  // Its silence in earlier runs, beyond what `heard_at` counts.
-    uint64_t issued = 0;  // These two are as etcd last had them.
+    uint64_t issued = 0;  // These two are as etcd last had them, or of a later start.
     uint64_t boot = 0;
     Hearsay hearsay;
     Load load;

@@ -11,13 +11,14 @@
 namespace tierswap {
 
 Boot::Boot(Machine machine, Journal& journal, const PoolState& state, PoolNodeId self,
-           std::string certificate)
+           std::string certificate, PoolMachine runs_on)
     : machine_(machine),
       journal_(journal),
       state_(state),
       registry_(machine.etcd),
       self_(self),
       certificate_(std::move(certificate)),
+      runs_on_(runs_on),
       start_(static_cast<uint32_t>(machine.loop.random())) {}
 
 Task<Result<>> Boot::check_for_damage() {
@@ -28,7 +29,7 @@ Task<Result<>> Boot::check_for_damage() {
   }
 }
 
-Task<bool> Boot::examine(bool has_whole_record_log) {
+Task<Result<bool>> Boot::examine(bool has_whole_record_log) {
   const bool is_confirmed = has_whole_record_log && journal_.has_own_marker() &&
                             journal_.counter() >= machine_.rollback_marker.read();
   incarnation_ = journal_.counter().incarnation;
@@ -38,7 +39,10 @@ Task<bool> Boot::examine(bool has_whole_record_log) {
   Result<bool> lost_data = false;
   if (!is_confirmed) {
     Retry retry(machine_.loop, tuning::kBootRetry);
-    while (!(lost_data = co_await take_incarnation())) co_await retry.wait();
+    while (!(lost_data = co_await take_incarnation())) {
+      if (failed_with(lost_data, Code::fenced)) co_return lost_data;
+      co_await retry.wait();
+    }
   }
   if (*lost_data || !has_whole_record_log || ids_.disk() == 0)
     ids_.set_disk(machine_.loop.random() | 1);
@@ -49,6 +53,16 @@ Task<bool> Boot::examine(bool has_whole_record_log) {
 Task<Result<bool>> Boot::take_incarnation() {
   const auto stored = co_await registry_.disk(node_name(self_));
   if (!stored) co_return fail(stored);
+  if (const MachineId last{stored->machine()};
+      last != MachineId::unknown && last != runs_on_.id && !runs_on_.takes_over) {
+    co_return fail(
+        Code::fenced,
+        fmt::format("{} last ran on another machine, or with another host name, machine id or "
+                    "runtime folder. To move it here, stop its daemon there, and start this one "
+                    "once with --take-over. If that daemon runs on, a new page may be saved with "
+                    "only one copy that counts",
+                    node_name(self_)));
+  }
   const CommitCounter disk = journal_.counter();
   const CommitCounter marked = machine_.rollback_marker.read().value_or(CommitCounter{});
   const CommitCounter known = std::max(marked, counter_in(*stored));
@@ -95,6 +109,7 @@ Task<Result<>> Boot::swap_record(pb::DiskRecord stored) {
   pb::DiskRecord desired = stored;
   desired.set_issued(incarnation_);
   desired.set_boot(ids_.boot());
+  desired.set_machine(std::to_underlying(runs_on_.id));
   desired.set_certificate(certificate_);
   const CommitCounter furthest =
       std::max({counter_in(stored), journal_.counter(),

@@ -5,9 +5,11 @@
 //
 // A reboot also takes a new incarnation from etcd, and the node then records its commit counter
 // there every second. That exposes most old disks, and stops an earlier process of the same node.
+// One that is cut off from etcd cannot be stopped, so a start on another machine needs an order.
 #pragma once
 
 #include "pool/store/pool_state.h"
+#include "pool/witness/pool_machine.h"
 #include "registry/registry.h"
 
 namespace tierswap {
@@ -15,14 +17,15 @@ namespace tierswap {
 class Boot {
  public:
   Boot(Machine machine, Journal& journal, const PoolState& state, PoolNodeId self,
-       std::string certificate);
+       std::string certificate, PoolMachine runs_on);
 
   // A start makes these three calls in order. After a reboot, each waits for etcd.
   //
   // Before the journal starts. Fails if the disk lacks a commit, and damage may be the reason.
   Task<Result<>> check_for_damage();
   // Returns whether the journal has lost commits. A gap in the record log only changes the ids.
-  Task<bool> examine(bool has_whole_record_log);
+  // Fails with `fenced` if the node last ran on another machine, and this one has no order.
+  Task<Result<bool>> examine(bool has_whole_record_log);
   // Commits the incarnation and the ids, with whatever has been appended since examine().
   Task<> commit();
 
@@ -38,6 +41,7 @@ class Boot {
   Registry registry_;
   const PoolNodeId self_;
   const std::string certificate_;
+  const PoolMachine runs_on_;
   const uint32_t start_;  // See DiskRecord.starts.
   uint32_t incarnation_ = 0;
   pb::Witness ids_;

@@ -141,5 +141,53 @@ TEST_F(PoolBoot, ASecondProcessHasOtherIdsAndStopsTheFirstOnceThatReachesEtcd) {
   }
 }
 
+struct PoolNodeMove : testing::Test {
+  Result<> start_on(TestPool::Node& node, PoolMachine machine) {
+    node.computer.kill();
+    node.running.reset();
+    node.computer.boot();
+    const std::string address = &node == &first ? "pool/0" : "other";
+    node.running = std::make_unique<PoolNode>(
+        node.computer.machine(),
+        PoolNodeOptions{
+            .cluster = "test", .listen = address, .advertise = address, .runs_on = machine});
+    const Result<> started = pool.world.run(node.running->start());
+    if (!started) node.computer.kill();
+    pool.world.run_for(2s);
+    return started;
+  }
+  static bool asks_for_order(const Result<>& started) {
+    return !started && started.error().message.contains("--take-over");
+  }
+
+  TestPool pool{2};  // Like an earlier release, this has named no machine.
+  TestPool::Node& first = pool.nodes[0];
+  TestPool::Node second{pool.world, 0, 16 * kMiB};
+  const Result<> upgraded = start_on(first, {MachineId{1}});
+};
+
+TEST_F(PoolNodeMove, IsRefusedWithoutAnOrderAndLeavesTheFirstMachineAlone) {
+  ASSERT_TRUE(upgraded);
+  EXPECT_TRUE(asks_for_order(start_on(second, {MachineId{2}})));
+  second.computer.disk.restore(first.computer.disk.durable());
+  EXPECT_TRUE(asks_for_order(start_on(second, {MachineId{2}})));
+  EXPECT_TRUE(TestOwner(pool).put(0, 1, 1));
+}
+
+TEST_F(PoolNodeMove, NeedsTheOrderOnlyOnceAndItsFormerMachineIsThenRefused) {
+  first.computer.process.on_halt = [] {};
+  ASSERT_TRUE(start_on(second, {MachineId{2}, /*takes_over=*/true}));
+  ASSERT_TRUE(first.computer.process.halted());
+  EXPECT_TRUE(asks_for_order(start_on(first, {MachineId{1}})));
+  second.computer.lose_power();
+  EXPECT_TRUE(start_on(second, {MachineId{2}}));
+}
+
+TEST_F(PoolNodeMove, IsNotConfusedWithOneThatGetsAnEmptyDisk) {
+  first.computer.lose_power();
+  pool.replace_disk(0);
+  EXPECT_TRUE(start_on(first, {MachineId{1}}));
+}
+
 }  // namespace
 }  // namespace tierswap

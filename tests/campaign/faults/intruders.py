@@ -85,7 +85,7 @@ def replaced_pool_node(c, rng, node):
         node.count_as_down()
     with c.cluster.network.cut(both_ways([node, host], c.cluster.all("etcd")) if rng.random() < 0.7 else []):
         twin = node.twin(node.new_folder("data"), node.new_folder("run"))
-        twin.start(supervised=False)
+        twin.start(supervised=False, flags=["--take-over"])
         took_over = until(twin.serves, 15)
         time.sleep(4)
         if away:

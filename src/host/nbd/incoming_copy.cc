@@ -1,6 +1,7 @@
 #include "host/nbd/incoming_copy.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include <span>
 #include <vector>
@@ -44,6 +45,24 @@ bool IncomingCopy::has_guest_arrived() {
   return has_guest_arrived_;
 }
 
+// The guard changes last, so the file of progress never lists the range beside an incomplete guard.
+void IncomingCopy::note_refusal(uint64_t offset, uint64_t length) {
+  if (has_guest_arrived() || length == 0 || offset >= disk_bytes_) return;
+  if (attach::read_guard(socket_) == CopyState::lost) return;  // No later change may complete it.
+  if (!std::exchange(incomplete_, true)) copied_.add(Interval::right_open(0, disk_bytes_));
+  forget(offset, length);
+  std::ignore = save(offset, length);  // Without the file, a restart counts nothing as copied.
+  if (const Result<> marked = attach::write_guard(socket_, CopyState::incomplete); !marked)
+    spdlog::error("a swap disk's copy has missed a change: {}", marked.error().message);
+}
+
+// The file may list a part of the range. Removing it takes neither room nor a descriptor.
+void IncomingCopy::forget(uint64_t offset, uint64_t length) {
+  copied_.subtract(Interval::right_open(offset, offset + length));
+  saved_ranges_ = 0;
+  ::unlink(attach::progress_path(socket_).c_str());
+}
+
 Result<> IncomingCopy::load() {
   const std::string path = attach::progress_path(socket_);
   const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
@@ -77,14 +96,9 @@ Result<> IncomingCopy::save(uint64_t offset, uint64_t length) {
 }
 
 Result<> IncomingCopy::add(uint64_t offset, uint64_t length) {
-  const auto range = Interval::right_open(offset, offset + length);
-  copied_.add(range);
+  copied_.add(Interval::right_open(offset, offset + length));
   const Result<> noted = note_progress(offset, length);
-  if (noted) return {};
-  // The file may list a part of the range. Removing it takes neither room nor a descriptor.
-  copied_.subtract(range);
-  saved_ranges_ = 0;
-  ::unlink(attach::progress_path(socket_).c_str());
+  if (!noted) forget(offset, length);
   return noted;
 }
 

@@ -30,8 +30,12 @@ class IncomingCopy {
   Result<> record(uint64_t offset, uint64_t length) {
     return incomplete_ ? add(offset, length) : Result<>();
   }
+  // Call it before a change is refused. Until the guest has arrived, the source has that change, so
+  // the range counts as not copied again, even if the copy was complete.
+  void note_refusal(uint64_t offset, uint64_t length);
 
  private:
+  void forget(uint64_t offset, uint64_t length);
   Result<> load();
   Result<> save(uint64_t offset, uint64_t length);
   Result<> add(uint64_t offset, uint64_t length);

@@ -1,5 +1,6 @@
 #include "host/nbd/nbd_export.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <libnbd.h>
 #include <sys/socket.h>
@@ -420,6 +421,38 @@ TEST_F(NbdExportTest, NorIsOneThatMadeTooManyPieces) {
   EXPECT_EQ(target.finish(nbd_aio_zero(target.nbd(), kLast, 0, {}, 0)), 0);
   EXPECT_EQ(target.finish(nbd_aio_zero(target.nbd(), 64 * kMiB - kLast - 1, kLast + 1, {}, 0)), 0);
   EXPECT_EQ(target.finish(target.send_read(kLast, 1)), EIO);
+}
+
+TEST_F(NbdExportTest, ACompleteCopyIsIncompleteAgainAfterARefusalUntilItsGuestHasArrived) {
+  ASSERT_TRUE(attach::write_guard(socket, attach::CopyState::awaited));
+  Fd guard(::open(attach::guard_path(socket).c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_TRUE(attach::mark_arriving(guard));
+  const auto restart = [&] {
+    served.reset();
+    served = NbdExport::open(loop, space.backend(), mode, borrowed, socket, 10ms).value();
+  };
+  const auto refuse_a_write = [&] {
+    space.held = {0};
+    EXPECT_EQ(Client(loop, socket).write(0, Bytes(kPageSize, 'a')), ENOSPC);
+    release();
+  };
+  {
+    Client target(loop, socket);
+    EXPECT_EQ(target.finish(nbd_aio_zero(target.nbd(), 64 * kMiB, 0, {}, 0)), 0);
+  }
+  restart();
+  refuse_a_write();
+  EXPECT_EQ(attach::read_guard(socket), attach::CopyState::incomplete);
+
+  restart();
+  EXPECT_EQ(Client(loop, socket).write(kPageSize, "b"), 0);
+  EXPECT_EQ(attach::read_guard(socket), attach::CopyState::incomplete);
+  EXPECT_EQ(Client(loop, socket).write(0, Bytes(kPageSize, 'c')), 0);
+  EXPECT_EQ(attach::read_guard(socket), attach::CopyState::complete);
+
+  guard = Fd();
+  refuse_a_write();
+  EXPECT_EQ(Client(loop, socket).read(0, 1), "c");
 }
 
 TEST_F(NbdExportTest, CarriesOnAfterRequestsOutOfRange) {

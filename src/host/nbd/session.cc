@@ -147,7 +147,10 @@ void Session::note_failure(uint64_t offset) {
 }
 
 void Session::answer(const Request& request, Status status, Charge charge) {
-  if (status != Status::ok) note_failure(request.offset);
+  if (status != Status::ok) {
+    note_failure(request.offset);
+    if (is_change(request.command)) shared_.copy.note_refusal(request.offset, request.length);
+  }
   socket_.send(reply_header(request.cookie, status), std::move(charge));
 }
 

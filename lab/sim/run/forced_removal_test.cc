@@ -189,6 +189,21 @@ TEST_F(RiskOfADeadNode, CountsACopyThatHasJustGoneBad) {
   EXPECT_TRUE(said.contains(format_size(bytes_said_to_be_unreachable()) + " of host/0")) << said;
 }
 
+TEST_F(RiskOfADeadNode, StatesEveryPageIfNoReadHasMetTheDamageOfAWholeDisk) {
+  node(0).kill();
+  node(1).kill();
+  world.run_for(15s);
+  Disk& disk = node(2).computer().disk;
+  disk.spoil(2 * kBlockSize, disk.size() - (3 * kBlockSize), Damage::garbage);
+  cluster.note_lost_disk(node(2));
+  uint64_t at_risk = 0;
+  for (const PageNo page : pages_where(&PageLocation::in_pool))
+    at_risk += host.shard().location_of(vm().model.id(), page).length();
+  ASSERT_LT(bytes_said_to_be_unreachable(), at_risk);
+  const std::string said = refusal_for(node(0), false);
+  EXPECT_TRUE(said.contains(format_size(at_risk) + " of host/0")) << said;
+}
+
 struct MoveToADeadNode : RiskOfADeadNode {
   void TestBody() override;
   void run_after(Duration delay) {

@@ -1,6 +1,6 @@
 # X17: A stopped host's dead records block second copies
 
-Found by an independent tester (a model) of the pool. Fixed, but for records that their host has had no chance to release.
+Found by an independent tester (a model) of the pool. Fixed, but for records that their host has had no chance to release. What is left is a wait for a second copy.
 
 ## How it showed
 
@@ -25,6 +25,13 @@ A receiver refuses a copy that omits a record without the owner's signature. [Th
 
 - those that are overwritten in its last second, or its last five if a paged guest frees them, or while it lacks a majority of its witnesses;
 - those of a host that runs 0.2.0, or that spares its segments after a reboot ([Z17](1217-z17-a-rebooted-host-keeps-dead-segments.md)).
+
+## Why the rest is a wait
+
+After the first pool node dies, every page still reads right from its other copy. What waits is repair, which has no room, and `status` shows that as SINGLE_COPIES. It ends when the host or the dead node returns, or a node is added.
+A page is lost only if its second disk is destroyed during that wait. No copy then survives, which is the fault model's first exception, and the read is an error.
+
+Nor is there evidence that a node could have asked for. Only the stopped host can say that a record is dead for good, as the first point under "What failed" shows. A node that guessed could turn this wait into a loss.
 
 ## Test
 

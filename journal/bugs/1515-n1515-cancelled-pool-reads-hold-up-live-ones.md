@@ -23,6 +23,9 @@ That was not enough: a second tester (a model) saw the first script fail as befo
 
 The tester's script sends all 3,000 requests before it takes any reply, and now times out while it sends. With a second thread to take the replies, 1,719 were answered in 60 s, and at least 12 in every 5 s. Release 0.2.0 answered 226 and then none for 20 s.
 
+A script that takes its replies was run three times on a busy machine. Two runs had 307 and 290 answers in the first 5 s, and 246 and 229 from 10 s to 35 s, which is below the fifth of that pace which it demands. The third passed. Release 0.3.0 had 19 to 30 in those 25 s.
+Ten a second is what two drives give if each takes one read at a time, so the first 5 s may count pages that need no pool. That is a guess, and was not traced.
+
 ## Cost
 
 A later read can still wait for up to 7 s and 16 cancelled reads. A device with a long latency and a deep queue gets at most 16 short reads from each thread.

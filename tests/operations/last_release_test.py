@@ -18,6 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tests.harness.cluster import Cluster
+from tests.harness.known_bugs import known_bug
 from tests.harness.linux_guest import LinuxGuest
 from tests.harness.memory_guest import PAGE, MemoryGuest
 from tests.harness.nbd_client import NbdClient
@@ -166,11 +167,18 @@ class StoredPages(UpgradeTest):
                     self.assertEqual(error.errno, errno.EIO)
         return readable
 
-    def test_all_are_kept_through_an_upgrade_with_a_reboot_of_every_machine(self) -> None:
+    def vouch_for_the_rebooted_host(self) -> None:
+        """The witnesses do, so no order is given."""
+
+    def upgrade_by_a_reboot(self) -> None:
         self.cluster.kill(*self.names)
         for name in self.names:
             self.cluster.forget_uptime(name)
         self.start_this_build(*self.names)
+
+    def test_all_are_kept_through_an_upgrade_with_a_reboot_of_every_machine(self) -> None:
+        self.upgrade_by_a_reboot()
+        self.vouch_for_the_rebooted_host()
         self.wait_whole()
         self.assertEqual(self.readable_pages(), PAGES)
 
@@ -187,6 +195,8 @@ class StoredPages(UpgradeTest):
                 with contextlib.suppress(FileNotFoundError):  # It may not have got as far as its runtime folder.
                     self.cluster.forget_uptime(name)
         self.start_this_build(*daemons)
+        if reboots:
+            self.vouch_for_the_rebooted_host()
         self.wait_whole()
         self.assertEqual(self.readable_pages(), PAGES)
 
@@ -242,6 +252,20 @@ class StoredPages(UpgradeTest):
 
 class StoredPagesOfTheSecondRelease(StoredPages):
     release = SECOND_RELEASE
+
+    def needs_an_order(self) -> bool:
+        """Nothing confirms that release's record log after a reboot, unless this build has already replaced it."""
+        wait_until(lambda: (now := self.cluster.status())["healthy"] or "trust-disk" in str(now), self.cluster.logs)
+        return "trust-disk" in str(self.cluster.status())
+
+    def vouch_for_the_rebooted_host(self) -> None:
+        if self.needs_an_order():
+            self.cluster.command("host", "trust-disk", 0, "--force")
+
+    @known_bug("N2541", "it waits for an order")
+    def test_a_reboot_of_every_machine_needs_no_order(self) -> None:
+        self.upgrade_by_a_reboot()
+        self.assertFalse(self.needs_an_order(), "it waits for an order")
 
 
 class StoredPagesOfTheFirstRelease(StoredPages):

@@ -475,7 +475,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1507](1507-n1507-a-forced-removal-kills-a-guest-without-the-disk.md) | A forced removal kills a guest that has detached its swap disk | Fixed |
 | [N1510](1510-n1510-a-reloads-repair-has-unchecked-frames.md) | A reload's repair writes frames that it has not checked | Fixed |
 | [N1511](1511-n1511-a-misread-record-of-a-move-is-given-up.md) | A misread record of a move is given up for a bad one | Fixed |
-| [N1512](1512-n1512-two-equal-misreads-hide-a-record.md) | A witness believes two equal misreads of its record log | Open |
+| [N1512](1512-n1512-two-equal-misreads-hide-a-record.md) | A witness believes two equal misreads of its record log | Fixed |
 | [N1513](1513-n1513-bad-start-marks-stop-the-log-scrub.md) | Bad start marks switch the journal's scrub off | Fixed |
 | [N1514](1514-n1514-damaged-pages-fail-slowly.md) | Reads of damaged local pages take 20 s to fail | Fixed |
 | [N1515](1515-n1515-cancelled-pool-reads-hold-up-live-ones.md) | Cancelled reads of slow pool disks hold up the live ones | Open |
@@ -523,7 +523,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1840](1840-n1840-a-slowly-failing-pool-page-gets-no-answer.md) | A pool page whose drives are slow to fail gets no answer | Open |
 | [N1841](1841-n1841-a-copy-lands-after-its-host-is-retired.md) | A copy lands after its host is retired | Fixed |
 | [N1860](1860-n1860-a-new-host-needs-an-order-after-an-old-restore.md) | A new host needs an order long after a restore | Fixed |
-| [N1861](1861-n1861-a-replaced-pool-daemon-takes-segments.md) | A replaced pool daemon's copy counts for a put | Open |
+| [N1861](1861-n1861-a-replaced-pool-daemon-takes-segments.md) | A replaced pool daemon's copy counts for a put | Fixed |
 | [N1880](1880-n1880-a-failed-attempt-begins-a-needless-era.md) | A failed attempt to catch up begins a needless era | Fixed |
 | [N1881](1881-n1881-misread-record-logs-need-an-order.md) | Passing damage to three record logs makes a host wait for an order | Open |
 | [N1884](1884-n1884-read-ahead-uses-up-retries.md) | Failed read-ahead makes a later read an error at once | Fixed |
@@ -636,3 +636,6 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N2420](2420-n2420-a-daemon-that-cannot-find-pins-loses-stores.md) | A daemon that cannot find pins evicts all the same | Fixed |
 | [N2421](2421-n2421-the-search-for-pins-moves-pages-off-their-node.md) | The search for pins moves pages off their NUMA node | Fixed |
 | [N2422](2422-n2422-paged-ram-ignores-a-cpuset-and-numactl.md) | Paged RAM ignores a guest's cpuset, and `numactl` | Fixed |
+| [N2480](2480-n2480-a-refused-copy-passes-its-guard.md) | A copy that has missed a write still passes its guard | Fixed |
+| [N2540](2540-n2540-a-sole-member-waits-before-each-answer.md) | A sole etcd member waits 100 ms before each answer | Fixed |
+| [N2541](2541-n2541-leaving-0-2-0-by-a-reboot-needs-an-order.md) | Leaving 0.2.0 by a reboot of every machine needs an order | Open |

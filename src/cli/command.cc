@@ -52,6 +52,11 @@ std::string check_finite(const std::string& text) {
              : fmt::format("'{}' is not a number", text);
 }
 
+// A script's unset shell variable must not send a command to the default.
+std::string check_not_empty(const std::string& text) {
+  return text.empty() ? "must not be empty" : "";
+}
+
 // CLI11 takes "" for 0 and "010" for 8, and a command would act on a node that it did not name.
 void demand_decimals(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
@@ -60,6 +65,21 @@ void demand_decimals(CLI::App& command) {
     if (option->get_type_name().starts_with("FLOAT")) option->check(check_finite);
   }
   for (CLI::App* each : command.get_subcommands({})) demand_decimals(*each);
+}
+
+// CLI11 would read variables for the verbs that were not typed too, after the typed one's options.
+// Where verbs share a field, a variable would then overwrite an option.
+void read_variables_only_if_typed(CLI::App& command) {
+  std::vector<std::pair<CLI::Option*, std::string>> variables;
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_envname().empty()) continue;
+    variables.emplace_back(option, option->get_envname());
+    option->envname("")->check(check_not_empty);
+  }
+  command.preparse_callback([variables](size_t /*words_left*/) {
+    for (const auto& [option, variable] : variables) option->envname(variable);
+  });
+  for (CLI::App* each : command.get_subcommands({})) read_variables_only_if_typed(*each);
 }
 
 }  // namespace
@@ -78,6 +98,7 @@ int run_commands(CLI::App& program, int argc, char** argv) {
   program.require_subcommand(0, 1);
   for (const auto define : Command::all()) define(program);
   demand_decimals(program);
+  read_variables_only_if_typed(program);
   try {
     program.parse(argc, argv);
     if (program.get_subcommands().empty()) throw CLI::CallForHelp();

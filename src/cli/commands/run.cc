@@ -338,7 +338,12 @@ const Command kRun([](CLI::App& program) {
       .add_option("--from", options->source,
                   "The VM that the guest migrates from. Its limits and hot pages are kept")
       ->type_name("NAME");
-  on_run(command, [options] {
+  on_run(command, [&command, options] {
+    // Both options name the daemon, so one that was typed beats the other's variable too.
+    const auto is_typed = [&](const char* name) {
+      return std::ranges::count(command.parse_order(), command.get_option(name)) > 0;
+    };
+    if (is_typed("--cluster") && !is_typed("--sockets")) options->sockets.clear();
     restore_brackets(options->command);
     return run(*options);
   });

@@ -9,6 +9,7 @@
 #include "admin/drain_check.h"
 #include "admin/health.h"
 #include "admin/host_client.h"
+#include "admin/patient_call.h"
 #include "admin/status_poll.h"
 #include "admin/tuning.h"
 #include "base/size.h"
@@ -62,6 +63,10 @@ struct Admin::Parts {
   std::unique_ptr<EtcdGateway> etcd{};
   ConnectionCache connections{};
 
+  Task<pb::Reply> ask(Peer& node, pb::Request request) {
+    return call_until_answered(loop, node, std::move(request), tuning::kAdminConnectRetry,
+                               tuning::kAdminConnectTimeout);
+  }
   Task<Result<std::string>> address_of(uint32_t host);
   Task<Result<HostClient>> api_of(uint32_t host);
   Task<Result<std::unique_ptr<Peer>>> connect_to(uint32_t host);
@@ -69,7 +74,6 @@ struct Admin::Parts {
   Task<HostList> list_hosts();
   Task<Done> add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
                         std::vector<Result<pb::VmSockets>>& results);
-  Task<Result<pb::VmSpec>> registered_vm(std::string name);
   Task<Result<pb::Reply>> call_host(uint32_t host, pb::Request request);
   Task<Result<pb::PageMap>> map_of(pb::VmSpec vm);
   Task<Result<pb::VmRemoved>> remove_vm(pb::VmSpec vm, pb::RemoveVm removal);
@@ -107,11 +111,9 @@ Task<Result<std::unique_ptr<Peer>>> Admin::Parts::connect_to(uint32_t host) {
   auto peer = std::make_unique<Peer>(loop, *network, host_name(host), *address);
   pb::Request ping;
   ping.mutable_ping();
-  for (Retry retry(loop, tuning::kAdminConnectRetry);; co_await retry.wait()) {
-    const Result<> answered = outcome(co_await peer->call(ping, tuning::kAdminConnectTimeout));
-    if (answered) co_return peer;
-    if (retry.is_exhausted()) co_return fail(answered);
-  }
+  if (const Result<> answered = outcome(co_await ask(*peer, ping)); !answered)
+    co_return fail(answered);
+  co_return peer;
 }
 
 Task<Done> Admin::Parts::add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
@@ -158,13 +160,6 @@ Task<Admin::HostList> Admin::Parts::list_hosts() {
   co_return list;
 }
 
-Task<Result<pb::VmSpec>> Admin::Parts::registered_vm(std::string name) {
-  for (Retry retry(loop, tuning::kAdminLookupRetry);; co_await retry.wait()) {
-    const Result<pb::VmSpec> vm = co_await Registry(*etcd).find_vm(name);
-    if (!failed_with(vm, Code::unreachable) || retry.is_exhausted()) co_return vm;
-  }
-}
-
 Task<Result<pb::Reply>> Admin::Parts::call_host(uint32_t host, pb::Request request) {
   const auto peer = co_await connect_to(host);
   if (!peer) co_return fail(peer);
@@ -178,7 +173,7 @@ Task<Result<pb::PageMap>> Admin::Parts::map_of(pb::VmSpec vm) {
   if (!peer) co_return fail(peer);
   pb::Request request;
   request.mutable_map_vm()->set_name(vm.name());
-  const pb::Reply reply = co_await (*peer)->call(request, tuning::kAdminConnectTimeout);
+  const pb::Reply reply = co_await ask(**peer, request);
   if (const Result<> mapped = outcome(reply); !mapped) co_return fail(mapped);
   co_return reply.page_map();
 }
@@ -199,8 +194,8 @@ Task<Result<uint32_t>> Admin::Parts::set_vm(pb::VmSpec vm, pb::VmLimits limits) 
 Task<Result<>> Admin::Parts::await_memory_budget(uint32_t host) {
   uint64_t least_owed = UINT64_MAX;
   std::string obstacle;
-  for (Time progressed = loop.now(); loop.now() < progressed + tuning::kAdminShrinkTimeout;
-       co_await loop.sleep(tuning::kAdminRetryDelay)) {
+  std::optional<Patience> patience(std::in_place, loop, tuning::kAdminShrinkRetry);
+  for (; !patience->is_exhausted(); co_await patience->wait()) {
     Result<HostClient> client = co_await api_of(host);
     const Result<api::Json> now = client ? co_await client->host() : fail(client);
     if (!now || !now->value("serving", false)) {
@@ -210,7 +205,7 @@ Task<Result<>> Admin::Parts::await_memory_budget(uint32_t host) {
     const auto bytes = [&](const char* field) { return now->value(field, uint64_t{0}); };
     const uint64_t owed = bytes("memory_owed_bytes");
     if (owed == 0) co_return {};
-    if (owed < least_owed) progressed = loop.now();
+    if (owed < least_owed) patience.emplace(loop, tuning::kAdminShrinkRetry);
     least_owed = std::min(least_owed, owed);
     obstacle = fmt::format("its budget is still {}, because guests have not given back {}",
                            format_size(bytes("memory_budget_bytes")), format_size(owed));
@@ -317,7 +312,7 @@ Result<pb::VmRemoved> Admin::remove_vm(const pb::RemoveVm& request) {
 
 // A restored etcd may lack the VM, or list an earlier one of its name. Then the hosts decide.
 Result<pb::VmSpec> Admin::find_vm(const std::string& name, uint64_t id) {
-  Result<pb::VmSpec> vm = parts_->loop.run(parts_->registered_vm(name));
+  Result<pb::VmSpec> vm = parts_->loop.run(Registry(*parts_->etcd).find_vm(name));
   if (failed_with(vm, Code::not_found) || (vm && id != 0 && vm->id() != id)) {
     const ClusterView seen = patient_view();
     const Result<> is_whole = seen.check_has_all_vms("which VM is named " + name + ", if any");
@@ -338,11 +333,8 @@ Result<> Admin::check_no_silent_namesake(const ClusterView& seen, const std::str
   pb::Request request;
   request.mutable_read_ledger()->set_vm_name(name);
   std::vector<Task<pb::Reply>> calls;
-  const auto ask = [](Peer& node, pb::Request asked) -> Task<pb::Reply> {
-    co_return co_await node.call(asked, tuning::kAdminConnectTimeout);
-  };
   for (const auto& [node, peer] : parts_->connections) {
-    if (peer && node_named(node.first)) calls.push_back(ask(*peer, request));
+    if (peer && node_named(node.first)) calls.push_back(parts_->ask(*peer, request));
   }
   for (const pb::Reply& reply : parts_->loop.run(gather(std::move(calls)))) {
     for (const uint32_t id : reply.ledger_copy().namesakes().hosts_with()) {
@@ -425,11 +417,12 @@ Result<> Admin::check_drain_fits(PoolNodeId node) {
   const auto disks = parts_->loop.run(registry.disks());
   if (!disks) return fail(disks);
   // A node that does not answer counts as having no room, but it may only be slow.
-  for (Retry retry(parts_->loop, tuning::kDrainCheckRetry);; parts_->loop.run(retry.wait())) {
+  for (Patience patience(parts_->loop, tuning::kDrainCheckRetry);;
+       parts_->loop.run(patience.wait())) {
     const ClusterView seen = view();
     const Result<> fits = check_drain(node, seen, *disks);
     const auto has_answered = [](const auto& member) { return member.second.has_value(); };
-    if (fits || std::ranges::all_of(seen.pool_nodes, has_answered) || retry.is_exhausted())
+    if (fits || std::ranges::all_of(seen.pool_nodes, has_answered) || patience.is_exhausted())
       return fits;
   }
 }
@@ -455,17 +448,21 @@ Duration Admin::default_timeout() const {
 
 ClusterView Admin::patient_view() {
   Duration timeout = default_timeout();
-  for (Retry retry(parts_->loop, tuning::kAdminConnectRetry);; parts_->loop.run(retry.wait())) {
+  for (Patience patience(parts_->loop, tuning::kAdminConnectRetry);;
+       parts_->loop.run(patience.wait())) {
     ClusterView seen = view(timeout, UnservedVms::listed);
-    // This process may itself have stood still during the first poll.
-    if (seen.check_has_all_vms("") || (retry.attempts() > 1 && retry.is_exhausted())) return seen;
+    if (seen.check_has_all_vms("") || patience.is_exhausted()) return seen;
     timeout = default_timeout() + tuning::kAdminConnectTimeout;
   }
 }
 
 ClusterView Admin::view(Duration timeout, UnservedVms unserved) {
-  return parts_->loop.run(poll_status(parts_->loop, *parts_->network, parts_->connections,
-                                      parts_->config, timeout, parts_->watched, unserved));
+  for (Patience patience(parts_->loop, {});; parts_->loop.run(patience.wait())) {
+    ClusterView seen =
+        parts_->loop.run(poll_status(parts_->loop, *parts_->network, parts_->connections,
+                                     parts_->config, timeout, parts_->watched, unserved));
+    if (!patience.was_spoiled()) return seen;
+  }
 }
 
 }  // namespace tierswap

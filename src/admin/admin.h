@@ -93,11 +93,12 @@ class Admin {
   Result<Removal::Report> remove_host(uint32_t id, bool force);
   Result<Removal::Report> remove_pool_node(uint32_t id, bool force);
 
-  // Polls every node's status. Returns within `timeout`, even if nodes hang.
+  // Polls every node's status. Returns within `timeout`, even if nodes hang. A poll during which
+  // this process stood still is repeated.
   ClusterView view(Duration timeout, UnservedVms unserved = UnservedVms::skipped);
   ClusterView view() { return view(default_timeout()); }
   ClusterView view_with_all_vms() { return view(default_timeout(), UnservedVms::listed); }
-  // The same, but a host that is slow or restarting gets a few seconds to serve.
+  // The same, but a host that is slow or restarting gets time to serve.
   ClusterView patient_view();
 
  private:

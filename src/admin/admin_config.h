@@ -6,6 +6,12 @@
 namespace tierswap {
 
 struct AdminConfig : ClusterAccess {
+  EtcdOptions etcd_options() const {
+    EtcdOptions options = ClusterAccess::etcd_options();
+    options.is_patient = true;
+    return options;
+  }
+
   // The nodes' addresses by number. A retired node's is empty.
   std::vector<std::string> hosts;
   std::vector<std::string> pool_nodes;

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/tuning.h"
+#include "io/patience.h"
 #include "registry/names.h"
 
 namespace tierswap {
@@ -26,11 +27,9 @@ Task<Result<HostClient>> HostClient::connect(LinuxLoop& loop, uint32_t host, std
   client.loop_ = &loop;
   client.name_ = fmt::format("{} at {}", host_name(host), address);
   client.https_ = std::move(*https);
-  for (Retry retry(loop, tuning::kAdminConnectRetry);; co_await retry.wait()) {
-    const Result<Json> answer = co_await client.call("GET", "/", {}, tuning::kAdminConnectTimeout);
-    if (answer) co_return client;
-    if (!failed_with(answer, Code::unreachable) || retry.is_exhausted()) co_return fail(answer);
-  }
+  const Result<Json> answer = co_await client.call("GET", "/", {}, tuning::kAdminConnectTimeout);
+  if (!answer) co_return fail(answer);
+  co_return client;
 }
 
 Task<Result<Json>> HostClient::host() {
@@ -77,7 +76,7 @@ Task<Result<>> HostClient::patch(std::string target, Json changes) {
 
 // A change that was overtaken has had no effect, and this caller still wants it.
 Task<Result<Json>> HostClient::call_with_ticket(std::string method, std::string target, Json body) {
-  for (Retry retry(*loop_, tuning::kOvertakenChangeRetry);; co_await retry.wait()) {
+  for (Patience patience(*loop_, tuning::kOvertakenChangeRetry);; co_await patience.wait()) {
     const Result<Json> now = co_await call("GET", "/v1/host", {}, tuning::kAdminChangeTimeout);
     if (!now) co_return fail(now);
     // A daemon that gives no ticket takes none.
@@ -85,7 +84,7 @@ Task<Result<Json>> HostClient::call_with_ticket(std::string method, std::string 
     if (now->contains("ticket"))
       with_ticket += (target.contains('?') ? "&ticket=" : "?ticket=") + now->value("ticket", "");
     Result<Json> answer = co_await call(method, with_ticket, body, tuning::kAdminChangeTimeout);
-    if (!failed_with(answer, Code::fenced) || retry.is_exhausted()) co_return answer;
+    if (!failed_with(answer, Code::fenced) || patience.is_exhausted()) co_return answer;
   }
 }
 
@@ -104,9 +103,17 @@ Task<Result<Json>> HostClient::call(std::string method, std::string target, Json
                                     Duration timeout) {
   const std::string text =
       body.is_null() ? "" : body.dump(-1, ' ', false, Json::error_handler_t::replace);
-  HttpAnswer answer = co_await https_->request(method, target, text, timeout);
-  if (answer.status == 0) answer.body = fmt::format("cannot reach {}: {}", name_, answer.body);
-  co_return api::outcome(answer);
+  const bool is_change = method != "GET";
+  for (Patience patience(*loop_,
+                         is_change ? tuning::kAdminChangeRetry : tuning::kAdminConnectRetry);
+       ; co_await patience.wait()) {
+    HttpAnswer answer = co_await https_->request(method, target, text, timeout);
+    if (answer.status == 0) answer.body = fmt::format("cannot reach {}: {}", name_, answer.body);
+    Result<Json> result = api::outcome(answer);
+    const bool may_be_under_way = is_change && answer.sent && answer.status == 0;
+    if (!failed_with(result, Code::unreachable) || may_be_under_way || patience.is_exhausted())
+      co_return result;
+  }
 }
 
 }  // namespace tierswap

@@ -8,7 +8,8 @@ namespace tierswap {
 
 class HostClient {
  public:
-  // Returns once the host has answered. That is asked for repeatedly, which a change never is.
+  // Returns once the host has answered. Every call is repeated as io/patience.h says, except a
+  // change that was sent and got no answer.
   static Task<Result<HostClient>> connect(LinuxLoop& loop, uint32_t host, std::string address,
                                           TlsFiles files);
 

@@ -137,6 +137,7 @@ class StatusPoll {
     Result<>& answer = view_.etcd_members.try_emplace(id, timed_out()).first->second;
     EtcdOptions options = config_.etcd_options();
     options.members = {config_.etcd[id]};
+    options.is_patient = false;  // The poll reports what it sees before its deadline.
     const auto member = EtcdGateway::make(loop_, options);
     if (!member) {
       answer = fail(member);

@@ -11,21 +11,21 @@ namespace tierswap::tuning {
 // long.
 constexpr Duration kAdminChangeTimeout = 30s;
 
-// How long a command tries to connect to a host, or waits for a page map. A shorter time would
-// report a busy host as down.
+// How long a command tries a host that refuses, and waits for one answer of a silent one. A shorter
+// time would report a restarting host as down.
 constexpr Duration kAdminConnectTimeout = 3s;
 
 // The pause before a command repeats a request to a node. An operator is waiting.
 constexpr Duration kAdminRetryDelay = 100ms;
 constexpr RetryPolicy kAdminConnectRetry{.delay = kAdminRetryDelay,
                                          .timeout = kAdminConnectTimeout};
+// A host that fails a change at once has a lasting reason. One that is slow to do so may have stood
+// still itself, or have waited for an etcd that did.
+constexpr RetryPolicy kAdminChangeRetry{.delay = kAdminRetryDelay, .timeout = 0s};
 
 // A command that lowers a memory budget gives up once the host has not shrunk for this long. That
 // is longer than a swap-out waits for room before it is tried again.
-constexpr Duration kAdminShrinkTimeout = 15s;
-
-// How often a VM is looked up in etcd before giving up, since a busy etcd may miss one deadline.
-constexpr RetryPolicy kAdminLookupRetry{.max_attempts = 3};
+constexpr RetryPolicy kAdminShrinkRetry{.delay = kAdminRetryDelay, .timeout = 15s};
 
 // A status poll ends after this time, plus so much for each host. All the TLS handshakes share one
 // thread, so with many hosts none of them finishes much before the last.

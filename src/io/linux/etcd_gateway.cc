@@ -4,6 +4,7 @@
 
 #include "io/linux/authority_key.h"
 #include "io/linux/tuning.h"
+#include "io/patience.h"
 
 namespace tierswap {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 using nlohmann::json;
 
 constexpr unsigned kHttpOk = 200;
+// An etcd that refuses at once is down, and is not waited for.
+constexpr RetryPolicy kSilentEtcdRetry{.delay = 100ms, .timeout = 0s};
 
 }  // namespace
 
@@ -18,6 +21,8 @@ Result<std::unique_ptr<EtcdGateway>> EtcdGateway::make(LinuxLoop& loop,
                                                        const EtcdOptions& options) {
   if (options.members.empty()) return fail(Code::invalid, "list at least one etcd member");
   auto gateway = std::make_unique<EtcdGateway>();
+  gateway->loop_ = &loop;
+  gateway->is_patient_ = options.is_patient;
   gateway->root_ = etcd_root(options.cluster);
   gateway->veto_key_ = options.veto_key;
   gateway->extra_patience_ = options.extra_patience;
@@ -34,9 +39,24 @@ Result<std::unique_ptr<EtcdGateway>> EtcdGateway::make(LinuxLoop& loop,
 }
 
 Task<Result<json>> EtcdGateway::call(std::string method, json request, Kind kind) {
+  bool may_have_changed = false;
+  if (!is_patient_) co_return co_await ask_members(method, request, kind, may_have_changed);
+  for (Patience patience(*loop_, kSilentEtcdRetry);; co_await patience.wait()) {
+    Result<json> reply = co_await ask_members(method, request, kind, may_have_changed);
+    if (may_have_changed && !reply) co_return reply;
+    if (!reply && !has_given_up_ && !patience.is_exhausted()) continue;
+    has_given_up_ = !reply;
+    co_return reply;
+  }
+}
+
+Task<Result<json>> EtcdGateway::ask_members(const std::string& method, const json& request,
+                                            Kind kind, bool& may_have_changed) {
   std::string last_error;
-  const Duration timeout = kind == Kind::read && members_.size() > 1 ? tuning::kEtcdReadTimeout
-                                                                     : tuning::kEtcdSlowCallTimeout;
+  Duration timeout = kind == Kind::read && members_.size() > 1 ? tuning::kEtcdReadTimeout
+                                                               : tuning::kEtcdSlowCallTimeout;
+  if (kind == Kind::change && is_patient_ && !has_given_up_)
+    timeout = Patience::kPatienceWithSilence;
   const size_t first = preferred_member_;
   for (size_t tried = 0; tried < members_.size(); ++tried) {
     const size_t index = (first + tried) % members_.size();
@@ -50,7 +70,8 @@ Task<Result<json>> EtcdGateway::call(std::string method, json request, Kind kind
     preferred_member_ = (index + 1) % members_.size();
     last_error = "etcd at " + members_[index].address + ": " +
                  (reply.is_object() ? reply.value("error", answer.body) : answer.body);
-    if (kind == Kind::change && answer.sent) break;
+    may_have_changed = kind == Kind::change && answer.sent;
+    if (may_have_changed) break;
   }
   co_return fail(Code::unreachable, last_error);
 }

@@ -17,6 +17,7 @@ struct EtcdOptions {
   // If set, every swap also fails with `conflict` while this key exists.
   std::string veto_key{};
   Duration extra_patience{};  // With each member, for a caller on which nobody waits.
+  bool is_patient = false;    // For a command, which waits for a silent etcd as io/patience.h says.
 };
 
 class EtcdGateway final : public KeyValue {
@@ -44,9 +45,15 @@ class EtcdGateway final : public KeyValue {
     std::unique_ptr<HttpsClient> client;
   };
 
+  // Asks each member in turn. `may_have_changed` is set if a change has reached one.
+  Task<Result<nlohmann::json>> ask_members(const std::string& method, const nlohmann::json& request,
+                                           Kind kind, bool& may_have_changed);
   Task<Result<std::map<std::string, std::string>>> range(EtcdRead read);
   Task<Result<>> transact(std::string key, nlohmann::json request);
 
+  LinuxLoop* loop_ = nullptr;
+  bool is_patient_ = false;
+  bool has_given_up_ = false;  // Until etcd answers again, so that a command waits only once.
   std::string root_;
   std::string veto_key_;
   Duration extra_patience_{};

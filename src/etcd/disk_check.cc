@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "daemon/files.h"
 #include "etcd/database_check.h"
 #include "etcd/disk_files.h"
@@ -93,6 +95,14 @@ class DiskCheck {
     return {};
   }
 
+  // `etcdctl snapshot restore` leaves no seal, and a new log that only lists the members. A
+  // member's own log holds a request before its database holds a key.
+  bool is_restored_snapshot(const EtcdDatabase& database) const {
+    const auto is_request = [](const LoggedRequest& entry) { return entry.request.has_header(); };
+    return seal_.applied == 0 && database.revision > seal_.revision &&
+           std::ranges::none_of(requests_, is_request);
+  }
+
   Result<> check_database(std::optional<ByteView> copy) {
     const Result<EtcdDatabase> database =
         copy ? EtcdDatabase::parse(*copy) : database_for_start(member_, last_missing_);
@@ -111,6 +121,10 @@ class DiskCheck {
     if (database->may_lack_last_commit && database->applied < seal_.applied) {
       // etcd applies those entries again, but the rest cannot be checked.
       report(State::incomplete, "the database is older than its checksum");
+      return {};
+    }
+    if (is_restored_snapshot(*database)) {
+      report(State::incomplete, "its database was restored from a snapshot, without its log");
       return {};
     }
     if (Result<> sealed = check_against_seal(*database, seal_); !sealed) return sealed;

@@ -26,7 +26,7 @@ A sole member's supervisor keeps a checksum of each revision's key and value in 
 
 See [entry 1570](../1570-checking-an-etcd-database.md) for the figures. Each read of a node costs etcd one more read and a round trip between members, and each swap two. Keys that change meanwhile cost two more. With 200 emulated hosts at four reads a second each, three members took 1.5 cores where 0.2.0's took 1.05, and answered a tenth fewer reads (processes, one run side by side, on a busy machine). A node needs two members' client ports to reach each other, besides their peer ports. If the only two running members differ and neither can fault its own disk, the third waits.
 
-A sole member reads one more key for each swap, and keeps 16 bytes for each value. Its first answer after a start, or after a write by `etcdctl`, waits for a check. None of that was timed. If its log is damaged too, nothing can check a value that has not passed the proxy, and that is believed.
+A sole member reads one more key for each swap, and keeps 16 bytes for each value. Its first answer after a start, or after a write by `etcdctl`, waits for a check. None of that was timed. If its log is damaged too, nothing can check a new value that has not passed the proxy. That was believed at first, and is now not served; `SoleMember.test_nor_does_it_mislead_a_node_once_its_log_is_damaged_too` shows it. Such a member refuses its next start anyway, and needs a restore.
 
 ## What failed
 
@@ -41,4 +41,11 @@ For a sole member we weighed, on paper, a watch on all keys, which needs a strea
 ## Open
 
 `etcdctl` speaks gRPC, which is relayed unread, so it can still show a damaged value until the next check. No node or command reads that way.
-`member_scrub_test.Scrub.test_a_database_that_goes_bad_between_two_checks_does_not_answer` shows it, as an expected failure. It races with the check. Closing it needs HTTP/2 in the proxy, and was not tried.
+`member_scrub_test.Scrub.test_a_database_that_goes_bad_between_two_checks_does_not_answer` shows it, as an expected failure. It races with the check. It touches no page. These fixes were weighed on paper:
+
+| Fix | Why not |
+|---|---|
+| Confirm gRPC answers too | It needs HTTP/2 in the proxy, and a comparison for each kind of call, streams included |
+| Refuse gRPC | The runbook needs `etcdctl` to delete a damaged record, and to make room |
+| Lock the database in memory | It covers a drive's misread, but not bad memory, and needs a limit on locked memory as large as the database |
+| Check the disk at each connection | That takes seconds for a large database, and the damage can still come after it |

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include "etcd/database.h"
 #include "etcd/disk_check.h"
 #include "etcd/disk_copy.h"
 #include "etcd/page_cache.h"
@@ -72,9 +71,7 @@ class DiskScrub {
     spdlog::error("this member's disk needs mending, but etcd cannot do without it: {}",
                   disk.problem);
     if (disk.is_accounted_for) co_return co_await compare_and_seal(disk);
-    // Nothing is left that could fault its newest values.
-    if (const Result<EtcdDatabase> parsed = EtcdDatabase::parse(*database))
-      notes_.values.set_checked(parsed->value_digests());
+    // Nothing can vouch for a new value that has not passed the proxy, so none is served.
     co_return true;
   }
 

@@ -85,6 +85,18 @@ class SoleMember(ScrubTest):
     def test_nor_does_it_mislead_a_command(self) -> None:
         self.assert_no_command_is_misled()
 
+    def test_nor_does_it_mislead_a_node_once_its_log_is_damaged_too(self) -> None:
+        self.cluster.kill("host/0")
+        self.wait_for_a_check("etcd/0")
+        flip_a_bit(self.log_file("etcd/0"), VALUE.encode())
+        self.wait_for_line("etcd/0", "needs mending")
+        name = base64.b64decode(str(self.key()["key"])).decode()
+        wait_until(lambda: self.etcdctl("etcd/0", "put", name, "genuine").returncode == 0, self.cluster.logs)
+        wait_until(lambda: b"genuine" in self.database("etcd/0").read_bytes(), "etcd to write its database")
+        flip_a_bit(self.database("etcd/0"), b"genuine")
+        for _ in range(3):  # A read asks for a check, and the next could profit from it.
+            self.assertNotIn(encoded("genuind"), self.read("etcd/0"))
+
     def test_a_value_that_has_not_passed_the_proxy_is_served(self) -> None:
         name = base64.b64decode(str(self.key()["key"])).decode()
         for value in "first", "second":

@@ -50,15 +50,22 @@ Task<Result<std::vector<Record>>> records_in_order(KeyValue& etcd, std::string p
   co_return records;
 }
 
-// Replaces a key's value with what `change` makes of it.
+// Replaces a key's value with what `change` makes of it. A race that another writer has won shows
+// that etcd works, so it uses up no attempt.
 Task<Result<>> update(KeyValue& etcd, std::string key,
                       std::function<Result<Value>(const Value&)> change) {
-  for (int tried = 0; tried < tuning::kRegistryUpdateAttempts; ++tried) {
+  std::optional<Value> refused;  // What the last swap expected, if it met a conflict.
+  for (int tried = 0, races = 0; tried - races < tuning::kRegistryUpdateAttempts; ++tried) {
     const Result<Value> present = co_await etcd.get(key);
     if (!present) co_return fail(present);
+    if (refused && *refused != *present && races < tuning::kMaxLostRegistryRaces) ++races;
     const Result<Value> desired = change(*present);
     if (!desired) co_return fail(desired);
-    if (*desired == *present || co_await etcd.swap(key, *present, *desired)) co_return {};
+    if (*desired == *present) co_return {};
+    const Result<> swapped = co_await etcd.swap(key, *present, *desired);
+    if (swapped) co_return {};
+    refused.reset();
+    if (failed_with(swapped, Code::conflict)) refused.emplace(*present);
   }
   co_return fail(Code::unreachable, fmt::format("etcd did not take a change to {}", key));
 }

@@ -35,6 +35,29 @@ TEST_F(RegistryTest, ANameBelongsToOneOwner) {
   EXPECT_EQ(count_of(10), 0);
 }
 
+// As a host's ledger does beside a busy swap disk.
+Task<> keep_swapping(Registry& registry, const std::string& name, uint64_t& swaps) {
+  for (pb::DiskRecord known;;) {
+    pb::DiskRecord next = known;
+    next.set_commits(known.commits() + 1);
+    const Result<> swapped = co_await registry.swap_disk(name, known, next);
+    swaps += swapped ? 1 : 0;
+    known = (co_await registry.disk(name)).value();
+  }
+}
+
+TEST_F(RegistryTest, AReservationIsRecordedBesideABusyLedger) {
+  uint64_t swaps = 0;
+  const std::string name = host_name(1);
+  Scope ledger;
+  ledger.spawn(keep_swapping(registry, name, swaps));
+  for (uint64_t bytes = 1; bytes <= 500; ++bytes) {
+    ASSERT_TRUE(world.run(registry.put_reservation(OwnerId{1}, bytes))) << bytes;
+    ASSERT_EQ(world.run(registry.disk(name))->reservation_bytes(), bytes);
+  }
+  EXPECT_GT(swaps, 100);
+}
+
 TEST_F(RegistryTest, ErasingSparesALaterVmOfTheSameName) {
   ASSERT_TRUE(world.run(registry.put_vm(vm("a", 1, /*id=*/2))));
   EXPECT_TRUE(world.run(registry.erase_vm(vm("a", 1, /*id=*/1))));

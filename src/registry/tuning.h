@@ -10,6 +10,8 @@ namespace tierswap::tuning {
 constexpr RetryPolicy kDiskCheckRetry{.delay = 100ms};
 // Attempts at one change. If an answer is lost, the next attempt finds the change made or makes it.
 constexpr int kRegistryUpdateAttempts = 3;
+// Beside a busy swap disk, a host's ledger wins about half of the races for the host's record.
+constexpr int kMaxLostRegistryRaces = 100;
 // How often a starting node checks whether it has been retired. Nothing but its exit depends on it.
 constexpr Duration kRetirementCheckInterval = 1s;
 // How long a start waits for the first such check. A restart must not depend on etcd.

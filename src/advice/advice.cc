@@ -31,6 +31,7 @@ struct Guest {
         quota(signed_size(vm.spec().quota_bytes())),
         entitled(signed_size(vm.resident_limit_bytes())),
         minimum(signed_size(vm.memory().minimum_bytes())),
+        maximum(signed_size(vm.memory().maximum_bytes())),
         held(std::max(signed_size(vm.memory().held_bytes()), minimum)),
         needed(std::max(signed_size(vm.memory().working_set_bytes()), minimum)) {
     if (needed > held)
@@ -43,6 +44,7 @@ struct Guest {
     quota += dimm.quota;
     entitled += dimm.entitled;
     minimum += dimm.minimum;
+    maximum += dimm.maximum;
     held += dimm.held;
     needed += dimm.needed;
   }
@@ -52,6 +54,7 @@ struct Guest {
   int64_t quota;
   int64_t entitled;
   int64_t minimum;
+  int64_t maximum;  // Zero if its host does not say.
   int64_t held;
   int64_t needed;
 };
@@ -125,6 +128,21 @@ struct Host {
   std::vector<Guest> vms;     // The same, with each DIMM apart.
 };
 
+Advice::Step step_for(const Guest& guest, uint32_t from, uint32_t to, uint64_t resident_bytes,
+                      std::string reason) {
+  Advice::Step step{guest.name, from, to, resident_bytes, std::move(reason)};
+  if (guest.maximum > 0 && signed_size(resident_bytes) > guest.maximum)
+    step.maximum_bytes = resident_bytes;
+  // A VM that a host has added by itself carries that host's number.
+  const size_t mark = guest.name.find('@');
+  if (from == to) {
+    step.vm_there = guest.name;
+  } else if (mark != std::string::npos) {
+    step.vm_there = guest.name.substr(0, mark + 1) + std::to_string(to);
+  }
+  return step;
+}
+
 Host* roomiest_for(const Guest& guest, std::span<Host> hosts) {
   Host* best = nullptr;
   for (Host& host : hosts) {
@@ -152,7 +170,7 @@ std::optional<Advice::Step> move_one(Host& from, std::span<Host> hosts) {
   to.count(guest, 1);
   to.room -= guest.quota;
   // What its new neighbours can lend is only an estimate, so unused DRAM comes first.
-  return Advice::Step{guest.name, from.id, to.id, to.entitle(guest, to.capacity), reason};
+  return step_for(guest, from.id, to.id, to.entitle(guest, to.capacity), reason);
 }
 
 // Empty if its figures can be used. Release 0.1.0 does not know its DRAM.
@@ -191,7 +209,7 @@ Advice advise(const HostStatuses& statuses) {
     std::ranges::sort(host.vms, std::greater(), &Guest::missing);
     for (const Guest& guest : host.vms) {
       if (const uint64_t resident = host.entitle(guest, host.needed))
-        advice.steps.push_back({guest.name, host.id, host.id, resident, "stalling"});
+        advice.steps.push_back(step_for(guest, host.id, host.id, resident, "stalling"));
     }
   }
   return advice;
@@ -219,6 +237,8 @@ api::Json advice_json(const Advice& advice) {
                              {"from", host_name(step.from)},
                              {"to", host_name(step.to)},
                              {"resident_limit_bytes", step.resident_bytes},
+                             {"resident_max_bytes", step.maximum_bytes},
+                             {"vm_there", step.vm_there},
                              {"reason", step.reason}});
   }
   for (const uint32_t id : advice.unrelieved) json["unrelieved"].push_back(host_name(id));
@@ -241,6 +261,7 @@ pb::HostStatus load_in(const pb::HostStatus& status) {
     part.set_stall_cause(vm.stall_cause());
     part.set_resident_limit_bytes(vm.resident_limit_bytes());
     part.mutable_memory()->set_minimum_bytes(vm.memory().minimum_bytes());
+    part.mutable_memory()->set_maximum_bytes(vm.memory().maximum_bytes());
     part.mutable_memory()->set_held_bytes(vm.memory().held_bytes());
     part.mutable_memory()->set_working_set_bytes(vm.memory().working_set_bytes());
   }

@@ -25,6 +25,10 @@ struct Advice {
     uint32_t to = 0;              // The same, if it only needs a new entitlement.
     uint64_t resident_bytes = 0;  // The entitlement to give it there. Zero: the one that it has.
     std::string reason;
+    uint64_t maximum_bytes =
+        0;  // Its new maximum, if the entitlement would exceed the present one.
+    // Its VM's name there. Empty if that is one which the operator adds for the move.
+    std::string vm_there{};
   };
 
   std::vector<Host> hosts;  // Before the steps.

@@ -71,6 +71,27 @@ TEST_F(AdviceTest, AGuestGetsItsOwnHostsFreeMemoryBeforeAnyMoves) {
   EXPECT_THAT(steps(), ElementsAre("busy to 0 with 16: stalling"));
 }
 
+TEST_F(AdviceTest, AMaximumRisesOnlyWithAnEntitlementThatWouldExceedIt) {
+  pb::HostStatus& host = add_host(40);
+  add_guest("busy", 10, 12);
+  for (const uint64_t maximum : {10, 16}) {
+    host.mutable_shard()->mutable_vms(0)->mutable_memory()->set_maximum_bytes(maximum * kGiB);
+    ASSERT_THAT(steps(), ElementsAre("busy to 0 with 12: stalling"));
+    EXPECT_EQ(advice.steps[0].maximum_bytes, maximum == 10 ? advice.steps[0].resident_bytes : 0);
+    EXPECT_EQ(advice.steps[0].vm_there, "busy");
+  }
+}
+
+TEST_F(AdviceTest, AMoveSaysWhatTheVmIsCalledAfterwards) {
+  add_host(30).set_draining(true);
+  add_guest("web@0", 8, 8);
+  add_guest("own", 4, 4);
+  add_host(40);
+  ASSERT_THAT(steps(), ElementsAre("web@0 to 1 with 0: draining", "own to 1 with 0: draining"));
+  EXPECT_EQ(advice.steps[0].vm_there, "web@1");
+  EXPECT_EQ(advice.steps[1].vm_there, "");
+}
+
 TEST_F(AdviceTest, MovesTheSmallestGuestThatEndsTheShortage) {
   add_host(30);
   add_guest("tiny", 2, 2);

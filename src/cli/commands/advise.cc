@@ -33,10 +33,16 @@ void print_headroom(const Advice& advice) {
   fmt::print(kRow, "all", "", "", "", format_size(headroom));
 }
 
+std::string how_to_entitle(const Advice::Step& step) {
+  std::string options = fmt::format("--resident {}MiB", step.resident_bytes / kMiB);
+  if (step.maximum_bytes > 0) options += fmt::format(" --max {}MiB", step.maximum_bytes / kMiB);
+  if (step.vm_there.empty()) return "give its VM there " + options + ", with `vm set`";
+  return fmt::format("tierswap vm set {} {}", step.vm_there, options);
+}
+
 void print_steps(const Advice& advice) {
   for (const Advice::Step& step : advice.steps) {
-    const std::string command =
-        fmt::format("tierswap vm set {} --resident {}MiB", step.vm, step.resident_bytes / kMiB);
+    const std::string command = how_to_entitle(step);
     if (step.from == step.to) {
       fmt::print("Give {} more of {}: {}\n", step.vm, host_name(step.to), command);
     } else {

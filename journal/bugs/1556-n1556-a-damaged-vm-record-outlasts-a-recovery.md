@@ -22,7 +22,7 @@ A host that finds its own VM's id under another owner reports that key as damage
 
 ## Cost
 
-A damaged owner needs the operator's `etcdctl del`.
+A damaged owner still needs the operator's `etcdctl del`, so that part stays among the known issues. `DamagedVmRecord.WithAWrongOwnerCanBeRemoved` shows it, as an expected failure.
 
 ## What failed
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "registry/record_json.h"
+#include "sim/run/test_known_bug.h"
 #include "sim/run/test_rivals.h"
 
 namespace tierswap::sim {
@@ -62,6 +63,24 @@ TEST(DamagedVmRecord, AnIntactOneNeedsNoOperator) {
   run.world.run_for(70s);
   EXPECT_EQ(run.first.shard->status().unusable_evidence_size(), 0);
   EXPECT_TRUE(run.first.remove_vm() && run.first.add_vm()) << "the VM's name stays taken";
+}
+
+void expect_removal_after_a_recovery(uint32_t recorded_owner) {
+  Rivals run(3);
+  pb::VmSpec record = *run.world.run(run.cluster.registry.find_vm(Rival::kVm));
+  record.set_owner(recorded_owner);
+  run.first.lose_power();
+  run.first.computer.disk.restore({});
+  run.world.etcd.keys.at(kKey) = **to_json(kKey, record, {});
+  run.first.start();
+  ASSERT_TRUE(run.first.comes_up() && run.first.has_vm());
+  run.world.run_for(70s);
+  EXPECT_TRUE(run.first.remove_vm() && run.first.add_vm()) << "the VM's name stays taken";
+}
+
+TEST(DamagedVmRecord, WithAWrongOwnerCanBeRemoved) {
+  ASSERT_NO_FATAL_FAILURE(expect_removal_after_a_recovery(0));
+  expect_known_bug("N1556", "name stays taken", [] { expect_removal_after_a_recovery(1); });
 }
 
 TEST(DamagedVmRecord, WithAWrongOwnerIsReportedAndTheRunbookClearsIt) {

@@ -17,9 +17,7 @@ constexpr double kMinOccupancy = 0.8;           // Of local NVM, while pages lea
 constexpr double kMaxOccupancy = 0.92;          // When the pool is full.
 constexpr double kLocalWritesPerSwapOut = 1.3;  // With the journal, and rounding to sectors.
 constexpr double kPoolWritesPerDemotion = 2.6;  // Likewise, for two copies.
-// A guest needs a little more quota than it has swapped out, for the pages that are on their way.
-constexpr double kQuotaPerSwappedByte = 1.03;
-constexpr double kPoolMemoryPerSegment = 400;  // Measured by `sim storm`.
+constexpr double kPoolMemoryPerSegment = 400;   // Measured by `sim storm`.
 // A pool node's costs, from `bench fleet` and `bench intake` (journal/460 and 484). They add up to
 // the 2.7 cores that each of eight nodes took for 400 hosts on separate machines (journal/486).
 constexpr double kCoreSecondsPerPoolRead = 52e-6;
@@ -139,8 +137,7 @@ Forecast forecast(const Deployment& deployment) {
   const double host_vms = real(divide_up(deployment.vms, deployment.hosts));
   Forecast it;
   it.vm_swapped = std::round(real(deployment.vm_memory) * (1 - 1 / deployment.overcommit));
-  it.vm_quota =
-      std::min(std::round(it.vm_swapped * kQuotaPerSwappedByte), real(deployment.vm_memory));
+  it.vm_quota = real(deployment.vm_quota);
   it.swapped = it.vm_swapped * deployment.vms;
   it.host_swapped = it.vm_swapped * host_vms;
   add_admission(deployment, it);

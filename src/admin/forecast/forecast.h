@@ -13,6 +13,7 @@ struct Deployment {
   uint32_t vms = 12000;
   uint64_t vm_memory = 16 * kGiB;
   double overcommit = 1.6;
+  uint64_t vm_quota = 0;
   uint64_t host_dram = 16 * kGiB;
   uint64_t host_nvm = 160 * kGiB;
   uint64_t index_memory = 0;  // As in a host's config.

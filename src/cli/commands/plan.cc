@@ -7,6 +7,7 @@
 #include "base/limits.h"
 #include "base/size.h"
 #include "cli/command.h"
+#include "host/daemon/guest_limits.h"
 
 namespace tierswap {
 namespace {
@@ -103,8 +104,23 @@ void print_figures(const Deployment& deployment, const Forecast& it) {
                                   size(it.pool_node_memory)));
 }
 
+// A host decides this when the guest starts.
+Result<uint64_t> quota_of_guest(const Deployment& deployment) {
+  pb::GuestStart start;
+  start.mutable_limits()->set_quota_bytes(deployment.vm_quota);
+  const Result<pb::GuestRecord> guest =
+      plan_ram(start, std::nullopt, deployment.vm_memory, deployment.overcommit);
+  if (!guest) return fail(guest);
+  const uint64_t quota = guest->limits().quota_bytes();
+  if (deployment.vm_quota == 0 || quota == deployment.vm_quota) return quota;
+  return fail(
+      Code::invalid,
+      fmt::format("a host would not page such a guest with a quota of {}; its default is {}",
+                  format_size(deployment.vm_quota), format_size(quota)));
+}
+
 Result<> plan(const Options& options) {
-  const Deployment& deployment = options.deployment;
+  Deployment deployment = options.deployment;
   for (const uint64_t bytes :
        {deployment.vm_memory, deployment.host_nvm, deployment.pool_node_nvm}) {
     if (bytes >= kMinSize && bytes <= kMaxSize) continue;
@@ -114,6 +130,9 @@ Result<> plan(const Options& options) {
   if (deployment.vm_memory > kMaxVmBytes) {
     return fail(Code::invalid, fmt::format("a VM has at most {}", format_size(kMaxVmBytes)));
   }
+  const Result<uint64_t> quota = quota_of_guest(deployment);
+  if (!quota) return fail(quota);
+  deployment.vm_quota = *quota;
   const Forecast it = forecast(deployment);
   if (options.json) {
     fmt::print("{}\n", as_json(it).dump(2));
@@ -136,6 +155,8 @@ const Command kPlan([](CLI::App& program) {
   add_memory_option(command, "--vm-memory", deployment.vm_memory, "Each guest's memory");
   add_number_option(command, "--overcommit", deployment.overcommit, {1, 100},
                     "Guest memory over the RAM that holds it");
+  add_size_option(command, "--quota", deployment.vm_quota,
+                  "Each VM's, if `vm add` gives it. By default, what a libvirt domain gets");
   add_size_option(command, "--host-dram", deployment.host_dram, "Each host's DRAM tier");
   add_size_option(command, "--host-nvm", deployment.host_nvm, "Each host's NVM");
   add_size_option(command, "--index-memory", deployment.index_memory, "Each host's `index_memory`");

@@ -6,6 +6,7 @@ import unittest
 from tests.harness.processes import tierswap
 
 GIB, TIB = 1 << 30, 1 << 40
+LEAN = ("--quota", "6328MiB")  # The 6 GiB that 1.6x needs, and 3% to spare.
 
 
 def plan(*options):
@@ -14,15 +15,24 @@ def plan(*options):
 
 class Plan(unittest.TestCase):
     def test_kestrel_fits(self):
-        found = plan()
+        found = plan(*LEAN)
         self.assertTrue(found["fits"] and found["rebuilds"] and found["backed_after_loss"])
-        self.assertEqual(found["vm_quota_bytes"], round(1.03 * 6 * GIB))
+        self.assertEqual(found["vm_quota_bytes"], 6328 << 20)
         self.assertEqual(found["host"]["swapped_bytes"], 180 * GIB)
         self.assertEqual(found["pool"]["grantable_bytes"], 45 * TIB)
-        self.assertRegex(tierswap("plan").stdout, "^FITS")
+        self.assertRegex(tierswap("plan", *LEAN).stdout, "^FITS")
+
+    def test_a_vm_has_the_quota_that_a_host_gives_a_domain(self) -> None:
+        found = plan()
+        self.assertEqual(found["vm_quota_bytes"], 6 * GIB + 16 * GIB // 16)
+        self.assertFalse(found["fits"])
+        self.assertTrue(plan("--overbook", found["least_overbook"])["fits"])
+
+    def test_a_quota_that_a_host_would_not_page_with_is_refused(self) -> None:
+        self.assertIn("would not page", tierswap("plan", "--quota", "6GiB", check=False).stderr)
 
     def test_kestrel_survives_the_loss_of_a_pool_node_even_if_no_page_compresses(self):
-        found = plan("--compression", 1)
+        found = plan("--compression", 1, *LEAN)
         self.assertTrue(found["rebuilds"] and found["backed_after_loss"])
         self.assertLess(found["pool"]["used_bytes"], found["pool"]["grantable_bytes"] * 7 / 8)
 
@@ -39,7 +49,7 @@ class Plan(unittest.TestCase):
         self.assertFalse(found["fits"])
         self.assertTrue(plan("--overcommit", 2, "--overbook", found["least_overbook"])["fits"])
         self.assertFalse(plan("--overcommit", 2, "--overbook", found["least_overbook"] - 0.02)["fits"])
-        self.assertRegex(tierswap("plan", "--overcommit", 2).stdout, "^DOES NOT FIT.*--overbook 1.3")
+        self.assertRegex(tierswap("plan", "--overcommit", 2, "--quota", "8438MiB").stdout, "^DOES NOT FIT.*--overbook 1.3")
 
     def test_overbooking_beyond_what_compression_gains_overflows(self):
         options = ("--overcommit", 2, "--overbook", 2, "--compression")

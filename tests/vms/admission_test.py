@@ -29,7 +29,7 @@ class Kestrel(unittest.TestCase):
         time.sleep(2)
         pool = cluster.status()["pool"]
         self.assertLess(400 * pool["granted_bytes"], 0.9 * pool["capacity_bytes"])
-        planned = json.loads(tierswap("plan", "--json").stdout)["pool"]["reserved_bytes"]
+        planned = json.loads(tierswap("plan", "--json", "--quota", "6328MiB").stdout)["pool"]["reserved_bytes"]
         self.assertAlmostEqual(400 * pool["granted_bytes"] / planned, 1, delta=0.01)
 
 

@@ -31,10 +31,14 @@ Calls to hosts' APIs, to nodes and to etcd all go through it. A command waits fo
 
 Beside a host or an etcd that stays silent, a command fails after 12 to 15 s, where it took 3 to 6. `status` and `top` do not wait.
 
+## What failed
+
+The first version repeated a change with its old ticket. Beside a paused etcd, `host drain --cancel` then overtook itself, and said that it had changed nothing. `every_command_ends_test` caught that.
+
 ## Test
 
 `stalled_command_test` stops the command while it asks. It also stops the host, etcd, the pool and all of them for 8 s, under ten commands.
 
 ## Open
 
-`host rm` and `pool rm` still take a node that is silent for 4 s for down. A host that has already found its pool nodes silent may refuse a change at once, and the command does not repeat that.
+`host rm` and `pool rm` still take a node that is silent for 4 s for down. They ask in rounds, so 12 s for each would use up the 15 s in which `pool rm --force` has single copies read. A host that has already found its pool nodes silent may refuse a change at once, and the command does not repeat that.

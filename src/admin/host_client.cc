@@ -77,13 +77,8 @@ Task<Result<>> HostClient::patch(std::string target, Json changes) {
 // A change that was overtaken has had no effect, and this caller still wants it.
 Task<Result<Json>> HostClient::call_with_ticket(std::string method, std::string target, Json body) {
   for (Patience patience(*loop_, tuning::kOvertakenChangeRetry);; co_await patience.wait()) {
-    const Result<Json> now = co_await call("GET", "/v1/host", {}, tuning::kAdminChangeTimeout);
-    if (!now) co_return fail(now);
-    // A daemon that gives no ticket takes none.
-    std::string with_ticket = target;
-    if (now->contains("ticket"))
-      with_ticket += (target.contains('?') ? "&ticket=" : "?ticket=") + now->value("ticket", "");
-    Result<Json> answer = co_await call(method, with_ticket, body, tuning::kAdminChangeTimeout);
+    Result<Json> answer =
+        co_await call(method, target, body, tuning::kAdminChangeTimeout, /*needs_ticket=*/true);
     if (!failed_with(answer, Code::fenced) || patience.is_exhausted()) co_return answer;
   }
 }
@@ -99,15 +94,28 @@ Task<Result<pb::VmRemoved>> HostClient::remove_vm(pb::RemoveVm removal) {
   co_return removed;
 }
 
+// A daemon that gives no ticket takes none.
+Task<Result<std::string>> HostClient::with_ticket(std::string target) {
+  const Result<Json> now = co_await call("GET", "/v1/host", {}, tuning::kAdminChangeTimeout);
+  if (!now) co_return fail(now);
+  if (now->contains("ticket"))
+    target += (target.contains('?') ? "&ticket=" : "?ticket=") + now->value("ticket", "");
+  co_return target;
+}
+
+// Each attempt gets a new ticket, or the one before it would have overtaken it.
 Task<Result<Json>> HostClient::call(std::string method, std::string target, Json body,
-                                    Duration timeout) {
+                                    Duration timeout, bool needs_ticket) {
   const std::string text =
       body.is_null() ? "" : body.dump(-1, ' ', false, Json::error_handler_t::replace);
   const bool is_change = method != "GET";
   for (Patience patience(*loop_,
                          is_change ? tuning::kAdminChangeRetry : tuning::kAdminConnectRetry);
        ; co_await patience.wait()) {
-    HttpAnswer answer = co_await https_->request(method, target, text, timeout);
+    Result<std::string> path = target;
+    if (needs_ticket) path = co_await with_ticket(target);
+    if (!path) co_return fail(path);
+    HttpAnswer answer = co_await https_->request(method, *path, text, timeout);
     if (answer.status == 0) answer.body = fmt::format("cannot reach {}: {}", name_, answer.body);
     Result<Json> result = api::outcome(answer);
     const bool may_be_under_way = is_change && answer.sent && answer.status == 0;

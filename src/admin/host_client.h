@@ -24,7 +24,8 @@ class HostClient {
   Task<Result<>> patch(std::string target, api::Json changes);
   Task<Result<api::Json>> call_with_ticket(std::string method, std::string target, api::Json body);
   Task<Result<api::Json>> call(std::string method, std::string target, api::Json body,
-                               Duration timeout);
+                               Duration timeout, bool needs_ticket = false);
+  Task<Result<std::string>> with_ticket(std::string target);
 
   LinuxLoop* loop_ = nullptr;
   std::string name_;

@@ -22,14 +22,14 @@ These were weighed on paper.
 
 ## Fix
 
-`Patience` (`io/patience.h`) ticks every 100 ms. A gap of over 500 ms does not count, and the attempt that it spoiled is repeated, five times at most. A status poll is repeated in the same case.
+`Patience` (`io/patience.h`) ticks every 100 ms. A gap of over 500 ms does not count, and the wait then begins anew, five times at most. A status poll is repeated in the same case.
 Once an attempt has taken 500 ms to fail, the node may be standing still, and gets 12 s. A node that refuses at once is down, and costs no more time than before.
 
 Calls to hosts' APIs, to nodes and to etcd all go through it. A command waits for a silent etcd only once. A change is repeated only if it was never sent, or if the host has answered `unavailable`, as the API allows.
 
 ## Cost
 
-Beside a host or an etcd that stays silent, a command fails after 12 to 15 s, where it took 3 to 6. `status` and `top` do not wait.
+Beside a host or an etcd that stays silent, a command fails after 12 to 15 s, where it took 3 to 6. `keys publish` took 29 s beside a paused etcd, since it opens a client for each step (processes, one run). `status` and `top` do not wait.
 
 ## What failed
 

@@ -39,7 +39,10 @@ bool Patience::was_spoiled() {
 bool Patience::is_exhausted() { return !was_spoiled() && ran_ >= limit_; }
 
 Task<> Patience::wait() {
-  if (was_spoiled()) ++spoiled_attempts_;
+  if (was_spoiled()) {
+    ++spoiled_attempts_;
+    ran_ = {};  // The node may have been ready to answer meanwhile.
+  }
   ran_before_attempt_ = ran_;
   co_await pace_.wait();
   count_time();

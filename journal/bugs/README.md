@@ -494,7 +494,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1553](1553-n1553-a-restart-charges-an-answered-trim-again.md) | A restart charges an answered trim again | Fixed |
 | [N1554](1554-n1554-trust-disk-skips-the-catch-up.md) | trust-disk skips the catch-up of a disk that is known to be behind | Fixed |
 | [N1555](1555-n1555-an-interrupted-recovery-forgets-a-fork.md) | An interrupted recovery forgets that its disk had forked | Fixed |
-| [N1556](1556-n1556-a-damaged-vm-record-outlasts-a-recovery.md) | A VM's damaged record in etcd outlasts the recovery that puts the VM right | Fixed |
+| [N1556](1556-n1556-a-damaged-vm-record-outlasts-a-recovery.md) | A VM's damaged record in etcd outlasts the recovery that puts the VM right | Open |
 | [N1557](1557-n1557-a-drained-nodes-root-is-not-heeded.md) | A recovery does not heed the root that a drained node has seen | Fixed |
 | [N1570](1570-n1570-a-former-disk-joins-a-new-history.md) | A confirmed disk of the former history joins a new one | Fixed |
 | [N1571](1571-n1571-trust-disk-passes-for-a-cold-start.md) | A member's `--trust-disk` passes for a cold start | Fixed |
@@ -639,3 +639,9 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N2480](2480-n2480-a-refused-copy-passes-its-guard.md) | A copy that has missed a write still passes its guard | Fixed |
 | [N2540](2540-n2540-a-sole-member-waits-before-each-answer.md) | A sole etcd member waits 100 ms before each answer | Fixed |
 | [N2541](2541-n2541-leaving-0-2-0-by-a-reboot-needs-an-order.md) | Leaving 0.2.0 by a reboot of every machine needs an order | Open |
+| [N2500](2500-n2500-a-variable-beats-an-option.md) | A variable beats an option | Fixed |
+| [N2501](2501-n2501-a-command-gives-up-after-one-standstill.md) | A command gives up after one standstill | Fixed |
+| [N2502](2502-n2502-a-restored-snapshot-is-called-damaged.md) | A restored snapshot of etcd is called damaged | Fixed |
+| [N2503](2503-n2503-a-busy-swap-disk-fails-vm-add.md) | A busy swap disk fails `vm add` | Fixed |
+| [N2504](2504-n2504-plan-fits-vms-that-a-host-refuses.md) | `plan` fits VMs that a host refuses | Fixed |
+| [N2505](2505-n2505-advised-commands-fail.md) | The commands of `host advise` fail | Fixed |

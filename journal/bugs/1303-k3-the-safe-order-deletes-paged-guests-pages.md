@@ -33,3 +33,19 @@ The two histories above leave the same bytes on every surviving machine, and Spi
 ## Left to try
 
 Nothing that keeps the third promise. What remains is a wait, during which every copy is kept. A page is deleted or stale only after `discard-pages` or `trust-catalog`. Each states that risk, and no surviving machine has the answer, so that is the fourth exception of [the fault model](../../docs/promises.md#the-fault-model).
+
+## Why it is listed as a wait
+
+The exception is narrow, so each of its conditions was checked again.
+
+| Condition | Here |
+|---|---|
+| The product loses nothing by itself | The host serves nothing and deletes nothing until the order, however long that takes |
+| The order states the risk | Without `--force`, `discard-pages` prints which pages it deletes, and `trust-catalog` that a swap disk may read a stale one |
+| Nobody could have been asked | The start has heard every pool node and etcd. The only other record was on the lost drive |
+| No surviving copy is withheld | The pool's copies survive, and `trust-catalog` serves them all. What no machine has is the proof that they are current |
+| It is no routine step | It takes a lost drive and a restore of etcd at once |
+
+The test that is expected to fail gives `discard-pages`, so the loss that it shows is the one that this order announces.
+
+One design would avoid the order for pages: let etcd be only the third record of a drop, beside two pool nodes. An overwrite that is in flight when the pool fails would then get no answer until the pool returns. That trades an order after two faults for a wait after one, and was not built here.

@@ -31,3 +31,11 @@ One more read of etcd for each admission. After a restore, and until every host 
 Nothing that closes it. Take a host that was added after the backup, and that has no pool or has never reached it. After the restore, every machine in reach holds the same bytes whether or not that host exists. So only refusing every new name until an operator's order would be safe, after each restore. Waiting for the hosts that etcd still lists would narrow it, and failed as above.
 
 None of the fault model's exceptions covers this, since the silent host has the evidence. No page is lost or wrong: the two VMs have different ids, keys and sockets.
+
+## Why it is listed as a false report
+
+What is false is the answer that the name was free. Pages are stored, encrypted and served by a VM's id, and each guest stays attached to its own host's socket, so neither guest can read or lose a page by it.
+
+A later command that gives only the name reaches the newer VM. For `vm rm` that matters: it is refused while that VM is in use, unless it has `--force`, but it removes an unused one. With `--id` it removes only the VM that is meant.
+
+Failing a named `vm add` until two pool nodes have the manifest would close this for hosts with a pool. But such a host could then admit no named VM while the pool is away, which is one ordinary fault, and a host without a pool would gain nothing.

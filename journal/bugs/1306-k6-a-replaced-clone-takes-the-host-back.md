@@ -16,11 +16,11 @@ A start in another boot whose disk is behind first writes its boot id into the r
 
 That left the clone to take over while its successor was down or cut off. So heads and the root now also name the *hardware*: the board's UUID and the network cards' permanent addresses, hashed, which no image carries. A start on other hardware needs `--take-over` unless its disk is current. The machine id stays as it was, so an upgrade needs no order, and nor does a new board or card beside a current disk.
 
-This is a fix in part. Clones that share their hardware ids too, or show none, have only the first rule.
+Clones that share their hardware ids too, or show none, are told apart by [their lists of boots](2460-n2460-a-machine-lists-its-boots.md). So a replaced machine is refused, whatever its disk holds.
 
 ## Test
 
-`ReplacedClone` in `lab/sim/run/live_rival_test.cc`. Two cases fail without the first rule, and `IsRefusedWhileItsSuccessorIsDown` without the second. `IsRefusedThoughNotEvenItsHardwareDiffers` is expected to fail. `Hardware` has what goes into the id, and `clone_test` plays the case on real processes.
+`ReplacedClone` in `lab/sim/run/live_rival_test.cc`. Two cases fail without the first rule, and `IsRefusedWhileItsSuccessorIsDown` without the second. `IsRefusedThoughNotEvenItsHardwareDiffers` fails without the list, and `CloneOfTheLastBoot` is expected to fail. `Hardware` has what goes into the id, and `clone_test` plays the case on real processes.
 
 ## Cost
 
@@ -30,12 +30,12 @@ A host that reboots onto an old or empty disk serves 5 s later. A plain reboot d
 
 On paper: an order whenever the ledger has a later incarnation than the disk. Every host that reboots with a new drive would then need one, since a clone with an empty disk looks the same.
 
+It was also a wrong guess that no id of the daemon's own making could help, since an image copies it. An image copies only the ids that were made before it.
+
 ## Why the rest stays
 
-Take one machine that runs for a while, and then reboots onto a copy of its disk, or onto a new drive. Take two clones, of which the second has made the same runs and is now silent. The disk, the root and the witnesses are the same in both, apart from random ids. So a rule that refuses the clone makes a lost drive need an order, although that is a single fault, and the fault model allows orders only for rare combinations.
-
-Only an id that the clones do not share would tell them apart. With the same hardware ids, none is left.
+What is left is not a replaced machine, but a new one. It is a copy of the machine that has the host, made in the boot in which that last ran it or later, and its drive is empty or old. Its files are just those that the original would have after a power cut that cost it its drive. A copy from before the original's first start, and a machine that cannot keep a list, look like one whose system was installed again. If the hardware ids agree too, and the original is silent, then a rule that refuses the copy makes a lost drive need an order. That is a single fault, and the fault model allows orders only for rare combinations.
 
 ## Left to try
 
-Nothing, short of an order for every new drive. An id that the daemon makes itself does not help: one that lies beside the disk is lost with the drive, and one that lies elsewhere is copied with the image. None of the fault model's exceptions covers this, since the silent successor has the evidence. Giving each clone a host name or machine id of its own rules it out.
+Nothing, short of an order for every new drive. None of the fault model's exceptions covers this, since the silent original has the evidence. Giving each clone a host name or machine id of its own rules it out.

@@ -20,15 +20,15 @@ The successor gets 5 s to speak up.
 
 That left the replaced machine to serve while its successor was down or cut off, even if etcd had gone back by days. So a host without a pool now gives its empty set of witnesses a new number every 10 s, and its disk notes that with the next write to a swap disk. If it finds an earlier number there and has no lease, it waits for `trust-disk`, running or starting (`ORDER_FOR_A_FORGOTTEN_SET`). No format changes.
 
-This is a fix in part. etcd's disks may date from those last 10 s before the machine was cut off, or from between then and the move. If its daemon has restarted since, the same goes for the time since 20 s before its last write ([N2044](2044-n2044-idle-commits-make-a-current-copy-old.md)). `--take-over` states that risk, and says to wipe the former disk.
+That is a fix in part. etcd's disks may date from those last 10 s before the machine was cut off, or from between then and the move. If its daemon has restarted since, the same goes for the time since 20 s before its last write ([N2044](2044-n2044-idle-commits-make-a-current-copy-old.md)). So [a move revokes the former machine's key](2461-n2461-a-move-revokes-the-former-key.md), which etcd's members remember whatever their disks hold.
 
 ## Test
 
-`MoveThatEtcdForgets` in `lab/sim/run/live_rival_test.cc`. All six cases of `TheSuccessorHasTimeToSpeakUp` fail without the first fix, and `AMachineThatMissesItsOwnRecordNeedsAnOrder` without the second. `TheReplacedMachineWaitsWhileItsSuccessorIsCutOff` and `SoDoesOneThatWasIdleAndHasRestarted` are expected to fail.
+`MoveThatEtcdForgets` in `lab/sim/run/live_rival_test.cc`. All six cases of `TheSuccessorHasTimeToSpeakUp` fail without the first fix, and `AMachineThatMissesItsOwnRecordNeedsAnOrder` without the second. `TheReplacedMachineWaitsWhileItsSuccessorIsCutOff` and `SoDoesOneThatWasIdleAndHasRestarted` are expected to fail: no key is revoked in them. `move_test.HostWithoutAPool` plays the move with a revocation.
 
 ## Cost
 
-After a cold start of etcd, the swap disks of a host without a pool wait 5 s longer, if its lease has lapsed or it has rebooted. If etcd has visibly gone back, they wait for an order instead, on the successor too. A plain reboot of etcd needs none. An idle host without a pool makes two writes to etcd every 10 s, and a busy one a further commit.
+After a cold start of etcd, the swap disks of a host without a pool wait 5 s longer, if its lease has lapsed or it has rebooted. If etcd has visibly gone back, they wait for an order instead, on the successor too ([N2462](2462-n2462-a-successor-waits-after-an-old-etcd.md)). A plain reboot of etcd needs none. An idle host without a pool makes two writes to etcd every 10 s, and a busy one a further commit.
 
 ## What failed
 
@@ -36,8 +36,10 @@ On paper: an order after each cold start would close the rest. But a single mach
 
 ## Why the rest cannot be fixed
 
-Take two histories. In one, the machine with etcd is down for a minute and makes a cold start, which is one ordinary fault (`AHostThatNeverMovedNeedsNoOrder`). In the other, the host is cut off and moved in that minute, and etcd starts on its disks from the minute's beginning. The old daemon's memory, its disk and all of etcd are then the same in both, and the successor is out of reach. Its guests must carry on in the first, so it serves in the second. Spin finds that stale page with `RECENT_COPY=1`. A pool gives it somebody else to ask.
+The former key still works in three cases. An external etcd has one key for all nodes. A clone with a current disk passes for a reboot, so nobody orders that move. And a release before 0.4.0 has not recorded its key, so nothing checks that a move from it has followed the runbook.
+
+Take two histories then. In one, the machine with etcd is down for a minute and makes a cold start, which is one ordinary fault (`AHostThatNeverMovedNeedsNoOrder`). In the other, the host is cut off and moved in that minute, and etcd starts on its disks from the minute's beginning. The old daemon's memory, its disk and all of etcd are then the same in both, and the successor is out of reach. Its guests must carry on in the first, so it serves in the second. Spin finds that stale page with `RECENT_COPY=1`. A pool gives it somebody else to ask.
 
 ## Left to try
 
-Nothing, short of an order after every cold start. None of the fault model's exceptions covers this by itself: the successor's disk still records the move, so it is not the second. The move took `--take-over`, which states this risk, but only wiping the former disk ends it.
+Nothing, short of an order after every cold start. None of the fault model's exceptions covers this by itself: the successor's disk still records the move, so it is not the second. Wiping the former disk ends the risk, and the runbook says so.

@@ -12,6 +12,9 @@ class ChecksumSigner final : public Signer {
  public:
   explicit ChecksumSigner(std::string name) : name_(std::move(name)) {}
 
+  KeyId key() override { return key_; }
+  void set_key(KeyId key) { key_ = key; }
+
   Bytes sign(ByteView statement) override { return signature_of(name_, statement); }
   bool verify(const std::string& name, ByteView statement, ByteView signature) override {
     return signature == signature_of(name, statement);
@@ -23,6 +26,7 @@ class ChecksumSigner final : public Signer {
   }
 
   std::string name_;
+  KeyId key_ = KeyId::unknown;
 };
 
 }  // namespace tierswap::sim

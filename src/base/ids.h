@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 #include <utility>
+#include <vector>
 
 namespace tierswap {
 
@@ -61,7 +62,12 @@ struct HostMachine {
   MachineId id = MachineId::unknown;
   bool takes_over = false;  // An operator wants it to serve in place of another machine.
   BootId boot = BootId::unknown;
+  // In which it has started the host's daemon, oldest first. Empty if it has kept no list.
+  std::vector<BootId> earlier_boots = {};
 };
+
+// The serial number of a node's certificate. A renewal keeps it, and a revocation replaces it.
+enum class KeyId : uint64_t { unknown = 0 };
 
 // How many commits a disk has synced, and in which incarnation it synced the last one. A disk whose
 // counter is below one that was seen earlier has lost commits: it is old, empty or damaged.

@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "base/ids.h"
 #include "base/units.h"
 #include "io/unusable_evidence.h"
 
@@ -14,6 +15,9 @@ class Signer {
   static constexpr size_t kMaxSignatureBytes = 2 * kKiB;
 
   virtual ~Signer() = default;
+
+  // The one that this node has now.
+  virtual KeyId key() = 0;
 
   // With this node's key. The statement must say what kind it is, so that it cannot pass for
   // another.

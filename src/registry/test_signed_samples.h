@@ -50,6 +50,7 @@ Message filled() {
 
 // Its signature is the statement itself.
 struct EchoSigner final : Signer {
+  KeyId key() override { return KeyId::unknown; }
   Bytes sign(ByteView statement) override { return last = statement; }
   bool verify(const std::string&, ByteView, ByteView) override { return false; }
 

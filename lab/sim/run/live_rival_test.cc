@@ -154,19 +154,128 @@ TEST(RepairedMachine, NeedsNoOrderForANewBoardNorForANewDrive) {
   EXPECT_TRUE(run.second.comes_up());
 }
 
+// Both machines are alike down to their hardware. The first has served in boot 1.
+struct ListingClones : Rivals {
+  explicit ListingClones(uint32_t pool_nodes) : Rivals(pool_nodes) {
+    start_in(first, {1});
+    EXPECT_TRUE(first.comes_up() && first.write(1));
+    first.lose_power();
+  }
+
+  // In the last of `boots`, which are all that it has listed.
+  static void start_in(Rival& machine, const std::vector<uint64_t>& boots,
+                       bool takes_over = false) {
+    machine.boot_as_clone(boots.back());
+    std::vector<BootId> earlier;
+    for (size_t i = 0; i + 1 < boots.size(); ++i) earlier.push_back(BootId{boots[i]});
+    machine.list_boots(earlier);
+    machine.start(takes_over);
+  }
+};
+
 TEST(ReplacedClone, IsRefusedThoughNotEvenItsHardwareDiffers) {
-  expect_known_bug("K6", "the replaced machine serves", [] {
-    Clones run(3);
+  for (const uint32_t pool_nodes : {0, 3}) {
+    ListingClones run(pool_nodes);
+    run.second.computer.disk.restore(run.first.computer.disk.durable());
+    run.start_in(run.second, {1, 2});
+    ASSERT_TRUE(run.second.comes_up() && run.second.write(2));
     run.second.kill();
-    run.first.boot_as_clone(3);
-    run.first.start();
-    EXPECT_FALSE(run.first.comes_up()) << "the replaced machine serves";
+    for (const bool has_new_drive : {false, true}) {
+      if (has_new_drive) run.first.computer.disk.restore({});
+      run.start_in(run.first,
+                   has_new_drive ? std::vector<uint64_t>{1, 3, 4} : std::vector<uint64_t>{1, 3});
+      ASSERT_FALSE(run.first.comes_up()) << "the replaced machine serves";
+      EXPECT_THAT(*run.first.computer.process.halted(), testing::HasSubstr("--take-over"));
+    }
+    run.second.start();
+    expect_only_the_second_to_serve(run);
+  }
+}
+
+TEST(ReplacedClone, IsRefusedThoughItsListCameFromTheMachineThatTookTheHostBack) {
+  ListingClones run(3);
+  run.start_in(run.second, {1, 2}, /*takes_over=*/true);
+  ASSERT_TRUE(run.second.comes_up() && run.second.write(2));
+  run.second.kill();
+  run.first.start(/*takes_over=*/true);
+  ASSERT_TRUE(run.first.comes_up() && run.first.write(3));
+  run.first.kill();
+  run.start_in(run.second, {1, 2, 3});
+  EXPECT_FALSE(run.second.comes_up()) << "the replaced machine serves";
+}
+
+TEST(RepairedMachine, KnowsItsOwnBootsAlsoIfItsStartsAreCutShort) {
+  for (const Duration cut_after : {0s, 2s, 10s}) {
+    ListingClones run(3);
+    run.first.computer.disk.restore({});
+    std::vector<uint64_t> boots = {1};
+    for (const uint64_t boot : {2, 3, 4}) {
+      boots.push_back(boot);
+      run.start_in(run.first, boots);
+      run.world.run_for(cut_after);
+    }
+    EXPECT_TRUE(run.first.comes_up());
+  }
+}
+
+// To everybody else it is the first machine, after a power cut that has cost it its drive.
+TEST(CloneOfTheLastBoot, IsRefusedWhileTheOriginalIsDown) {
+  expect_known_bug("K6", "the clone serves", [] {
+    ListingClones run(3);
+    run.start_in(run.second, {1, 2});
+    EXPECT_FALSE(run.second.comes_up()) << "the clone serves";
   });
+}
+
+// The first machine serves with key 1.
+struct KeyedRivals : Rivals {
+  explicit KeyedRivals(uint32_t pool_nodes) : Rivals(pool_nodes) { give_key(first, 1); }
+
+  void give_key(Rival& machine, uint64_t key) {
+    machine.computer.signer.set_key(KeyId{key});
+    world.run_for(2s);
+  }
+  bool takes_over_with(uint64_t key) {
+    give_key(second, key);
+    second.start(/*takes_over=*/true);
+    return second.comes_up();
+  }
+};
+
+TEST(MoveWithoutAPool, NeedsAKeyThatTheFormerMachineLacks) {
+  KeyedRivals run(0);
+  ASSERT_FALSE(run.takes_over_with(1));
+  EXPECT_THAT(*run.second.computer.process.halted(), testing::HasSubstr("keys revoke host/0"));
+  EXPECT_TRUE(run.first.write(2));
+  run.give_key(run.first, 2);  // Its first was stolen.
+  EXPECT_FALSE(run.takes_over_with(2));
+  EXPECT_TRUE(run.takes_over_with(3));
+}
+
+TEST(MoveWithoutAPool, NeedsOnlyOneThoughItsStartIsCutShort) {
+  KeyedRivals run(0);
+  run.give_key(run.second, 2);
+  run.second.start(/*takes_over=*/true);
+  run.world.run_for(10s);
+  EXPECT_TRUE(run.takes_over_with(2));
+  EXPECT_TRUE(run.takes_over_with(2));
+}
+
+TEST(MoveWithoutAPool, NeedsNoneWhereARevocationWouldNotReachEtcd) {
+  KeyedRivals run(0);
+  run.second.computer.etcd.is_external = true;
+  EXPECT_TRUE(run.takes_over_with(1));
+}
+
+TEST(MovedHost, NeedsNoNewKeyIfItsPoolCanFenceTheFormerMachine) {
+  KeyedRivals run(3);
+  EXPECT_TRUE(run.takes_over_with(1));
 }
 
 enum class Return : uint8_t { reconnects, restarts, reboots };
 
-// The host has no pool, and etcd comes back on disks from before the move.
+// The host has no pool, and etcd comes back on disks from before the move. The former machine's key
+// still works, as after a move to a clone that nobody ordered.
 struct ForgottenMove : Rivals {
   ForgottenMove(Return how, Duration outage, Duration age_of_disks = 0s, bool is_idle = true)
       : Rivals(0) {
@@ -199,6 +308,14 @@ TEST(MoveThatEtcdForgets, TheSuccessorHasTimeToSpeakUp) {
       expect_only_the_second_to_serve(run);
     }
   }
+}
+
+TEST(MoveThatEtcdForgets, TheSuccessorNeedsNoOrderAfterALongOutage) {
+  expect_known_bug("N2462", "read_as_new_client", [] {
+    ForgottenMove run(Return::reconnects, 60s);
+    run.world.loop.at(run.world.now() + 1s, [&] { run.second.computer.etcd.cut_off = false; });
+    expect_only_the_second_to_serve(run);
+  });
 }
 
 TEST(MoveThatEtcdForgets, ASuccessorThatStillWaitsDoesSoAgain) {

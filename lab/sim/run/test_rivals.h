@@ -39,6 +39,10 @@ class Rival {
     lose_power();
     options_.host_machine = {.id = MachineId{1}, .boot = BootId{boot}};
   }
+  // It has kept a list of its boots, or got one with its image.
+  void list_boots(std::vector<BootId> earlier) {
+    options_.host_machine.earlier_boots = std::move(earlier);
+  }
   void set_hardware(uint64_t id) { options_.hardware = HardwareId{id}; }
   void start(bool takes_over = false) {
     kill();

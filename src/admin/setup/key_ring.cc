@@ -133,6 +133,8 @@ Result<> KeyRing::enforce(const NodeAddresses& nodes, const std::string& revoked
         authority().parse_revocations(answer.value_or("")).value_or(Revocations());
     known.insert(held.begin(), held.end());
     if (answer && std::ranges::includes(held, *wanted)) continue;
+    // A host that is about to move is stopped. It gets the list along with its new key.
+    if (!answer && node == revoked && host_named(node)) continue;
     unconfirmed += fmt::format("\n  {}: {}", node,
                                answer ? "it cannot write its ca.crl" : answer.error().message);
   }

@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "etcd/cli/member_removal.h"
 #include "io/linux/linux_loop.h"
+#include "registry/names.h"
 
 namespace tierswap {
 namespace {
@@ -172,7 +173,14 @@ Result<> revoke(KeyRing& ring, const Options& options) {
                             "run `tierswap keys publish` until it succeeds",
                             options.name, has_every_key.error().message));
   }
-  if (told) fmt::print(stderr, "Every node refuses the old key.\n");
+  if (told && host_named(options.name)) {
+    fmt::print(stderr,
+               "Every node refuses the old key, except {} itself if it is stopped or out of reach. "
+               "So copy ca.crl along with its new key.\n",
+               options.name);
+  } else if (told) {
+    fmt::print(stderr, "Every node refuses the old key.\n");
+  }
   return until_published(told);
 }
 

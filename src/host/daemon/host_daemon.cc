@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "daemon/boot_list.h"
 #include "daemon/files.h"
 #include "daemon/hardware.h"
 #include "daemon/key_updater.h"
@@ -37,7 +38,8 @@ Result<Bytes> read_secret(const std::filesystem::path& file) {
                                          file.string(), kSecretBytes));
 }
 
-ShardOptions shard_options(const HostConfig& config, const Bytes& secret, HostMachine machine) {
+ShardOptions shard_options(const HostConfig& config, const Bytes& secret,
+                           const HostMachine& machine) {
   return {.cluster = config.cluster,
           .owner = OwnerId{config.id},
           .host_machine = machine,
@@ -145,7 +147,7 @@ Result<> run_host(const HostConfig& config, const std::filesystem::path& config_
   if (!secret) return fail(secret);
   const Result<BootId> boot = this_boot(config);
   if (!boot) return fail(boot);
-  const HostMachine machine{this_machine(config), take_over, *boot};
+  const HostMachine machine{this_machine(config), take_over, *boot, note_boot(config_file, *boot)};
   raise_file_limit();
   raise_priority(tuning::kHostNice);
   if (config.shield) shield_from_memory_pressure();

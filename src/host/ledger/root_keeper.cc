@@ -235,6 +235,7 @@ pb::LedgerRoot Ledger::make_root(const pb::LedgerRoot& former) {
   pb::LedgerRoot root;
   root.set_epoch(index_.start_state().first_epoch());
   name_machine(root, former, owner_);
+  root.set_key(std::to_underlying(machine_.signer.key()));
   root.set_issued_in(index_.start_state().confirmed_after());
   *root.mutable_set() = witnesses_.latest();
   *root.mutable_head() = head_;

@@ -33,8 +33,15 @@ constexpr auto kRanElsewhere =
     "start this one once with --take-over, which gives up every page that is neither on this disk "
     "nor in the pool";
 constexpr auto kMoveWithoutPool =
-    ". If the host has no pool, only etcd knows of the move, so wipe the other machine's disk: it "
-    "could serve old pages if etcd's disks ever go back";
+    ". If the host has no pool, only etcd knows of the move, so revoke the other machine's key "
+    "first, or wipe its disk if etcd is external: it could serve old pages if etcd ever goes back";
+constexpr auto kSharesKey =
+    "{0} has no pool, and the machine that it last ran on has this same key, so that one could "
+    "serve "
+    "old pages if etcd's disks ever go back. Nothing was changed elsewhere. Run `tierswap keys "
+    "revoke {0} --force`, copy the new key and certificate to this machine alone, and start it "
+    "with "
+    "--take-over again";
 
 struct Offer {
   std::string what;
@@ -234,6 +241,7 @@ Task<Result<StartPlan>> Start::run() {
 Result<Evidence> Start::gather() {
   Evidence evidence{.machine = owner_.machine,
                     .hardware = owner_.hardware,
+                    .key = machine_.signer.key(),
                     .has_pool = owner_.has_pool,
                     .has_external_etcd = machine_.etcd.is_external};
   survey_.add_to(evidence);
@@ -289,6 +297,8 @@ Task<> Start::wait_at(const Verdict& verdict, const Evidence& evidence) {
     co_await machine_.loop.halt(std::string(was_replaced ? kWasReplaced : kRanElsewhere) +
                                 kMoveWithoutPool);
   }
+  if (verdict.obstacle == Obstacle::shared_key)
+    co_await machine_.loop.halt(fmt::format(kSharesKey, host_name(owner_.id)));
   if (wait_.take(pb::TRUST_DISK) ||
       (offered_ == Obstacle::old_by_a_backup && wait_.take(pb::DISCARD_PAGES))) {
     overruled_.insert(offered_);
@@ -322,6 +332,7 @@ Task<> Start::take_epoch(StoredRoot stored, uint32_t above, bool is_new_host) {
   pb::LedgerRoot root = stored.root;
   root.set_epoch(std::to_underlying(epoch));
   name_machine(root, stored.root, owner_);
+  root.set_key(std::to_underlying(machine_.signer.key()));
   root.set_issued_in(era_.restore());
   // etcd has forgotten nothing of a new host. After a restore, every pool node has said that it is.
   pb::RollCall roll_call = is_new_host ? roll_call_in(era_) : stored.record.roll_call();

@@ -181,10 +181,22 @@ std::optional<std::vector<PoolNodeId>> awaited_nodes(const Evidence& evidence,
   return found.silent_members;
 }
 
+// Whether this machine's list shows that it did not run the host in `boot`. A list that came with a
+// copy of another machine has that one's last boot too, which may then have outlasted later ones.
+bool is_foreign_boot(const HostMachine& own, const pb::LedgerRoot& root, BootId boot) {
+  if (own.earlier_boots.empty() || boot == BootId::unknown) return false;
+  const auto listed = std::ranges::find(own.earlier_boots, boot);
+  const auto was_outlasted = [&](BootId later) { return is_former_boot(root, later); };
+  return listed == own.earlier_boots.end() ||
+         (boot == BootId{root.boot()} &&
+          std::any_of(listed, own.earlier_boots.end(), was_outlasted));
+}
+
 // A start that has taken an epoch may serve at any moment, so it counts as the host's last place.
 // But one in a backup has ended with its era, unless it had fenced the pool by then.
 // No boot recurs, so one that came between two starts in this boot was a clone's.
-// Other hardware may be a repaired machine's, which gives nothing up if its disk is current.
+// Other hardware or a foreign boot may be a repaired machine's, which gives nothing up if its disk
+// is current.
 bool ran_elsewhere(const Evidence& evidence, const pb::LedgerRoot& root, const Findings& found,
                    bool is_disk_current) {
   const HostMachine& own = evidence.machine;
@@ -196,10 +208,19 @@ bool ran_elsewhere(const Evidence& evidence, const pb::LedgerRoot& root, const F
       top.counter().machine() == 0;
   const MachineId last{is_root_later ? root.machine() : top.counter().machine()};
   const HardwareId hardware{is_root_later ? root.hardware() : top.hardware()};
-  const bool was_on_a_clone = are_different(hardware, evidence.hardware) &&
-                              BootId{is_root_later ? root.boot() : top.boot()} != own.boot;
+  const BootId boot{is_root_later ? root.boot() : top.boot()};
+  const bool was_on_a_clone = boot != own.boot && (are_different(hardware, evidence.hardware) ||
+                                                   is_foreign_boot(own, root, boot));
   return (last != own.id && last != MachineId::unknown) || is_former_boot(root, own.boot) ||
          (was_on_a_clone && !is_disk_current);
+}
+
+// Without a pool, only etcd records a move, and its disks may go back. A revocation outlasts that,
+// but an external etcd knows nothing of it.
+bool must_revoke_key(const Evidence& evidence, const pb::LedgerRoot& root, const Findings& found) {
+  return !evidence.has_pool && !found.is_known_to_pool && !evidence.has_external_etcd &&
+         evidence.key != KeyId::unknown && evidence.key == KeyId{root.key()} &&
+         ran_elsewhere(evidence, root, found, /*is_disk_current=*/false);
 }
 
 // A clone may look just like this machine in an earlier boot, down to its hardware.
@@ -344,8 +365,11 @@ Verdict judge(const Evidence& evidence) {
   verdict.lacks_root = is_restored && !root.head().has_counter() &&
                        (era.is_new_cluster() || (root.epoch() == 0 && !is_blank &&
                                                  disk.state.confirmed_after() == era.restore()));
-  if (is_blocked_by(Obstacle::other_machine, !evidence.machine.takes_over &&
-                                                 ran_elsewhere(evidence, root, found, is_current)))
+  if (is_blocked_by(
+          Obstacle::other_machine,
+          !evidence.machine.takes_over && ran_elsewhere(evidence, root, found, is_current)) ||
+      is_blocked_by(Obstacle::shared_key,
+                    evidence.machine.takes_over && must_revoke_key(evidence, root, found)))
     return verdict;
   if (!evidence.etcd) {
     verdict.action = Action::resume;

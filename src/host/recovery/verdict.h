@@ -17,6 +17,7 @@ enum class Obstacle : uint8_t {
   etcd,               // Or trust-disk, unless the disk is old, blank or behind.
   pool,               // Likewise.
   other_machine,      // It needs --take-over.
+  shared_key,         // It needs a key that the former machine lacks.
   restore,            // Or trust-disk.
   maybe_not_new,      // Likewise: only its config says that no pool has its pages.
   forgotten_set,      // Likewise: it has no pool, and etcd has gone back.
@@ -50,6 +51,7 @@ struct Evidence {
 
   HostMachine machine;
   HardwareId hardware = HardwareId::unknown;
+  KeyId key = KeyId::unknown;
   bool has_pool = true;
   bool has_external_etcd = false;
   Disk disk;

@@ -40,6 +40,11 @@ class KeySigner final : public Signer {
   KeySigner(std::shared_ptr<TlsKeys> keys, Certificate authority)
       : keys_(std::move(keys)), authority_(std::move(authority)) {}
 
+  KeyId key() override {
+    const Identity own = identity();
+    return KeyId{Certificate(SSL_CTX_get0_certificate(own.context.get())).serial()};
+  }
+
   Bytes sign(ByteView statement) override {
     const auto [own, certificate] = identity();
     EVP_PKEY* key = SSL_CTX_get0_privatekey(own.get());

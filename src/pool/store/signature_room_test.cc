@@ -13,6 +13,7 @@ class LenientSigner final : public Signer {
  public:
   explicit LenientSigner(Signer& inner) : inner_(inner), bytes_(inner.sign("").size()) {}
 
+  KeyId key() override { return KeyId::unknown; }
   Bytes sign(ByteView statement) override { return inner_.sign(statement); }
   bool verify(const std::string& name, ByteView statement, ByteView signature) override {
     return inner_.verify(name, statement, signature.substr(0, bytes_));

@@ -10,6 +10,7 @@ namespace tierswap {
 namespace {
 
 using Action = Verdict::Action;
+using Doubt = Verdict::Doubt;
 
 // Every disk has a later change than this one.
 constexpr CommitCounter kUnknownChange{.incarnation = 1};
@@ -70,7 +71,7 @@ void count_witnesses(Findings& found, const Evidence& evidence, const pb::Witnes
     const std::optional answer = member == evidence.members.end() ? std::nullopt : member->second;
     ++found.witnesses;
     if (answer) {
-      found.vouching += answer->witness.boot() == named.boot();
+      found.vouching += answer->witness.boot() == named.boot();  // ONLY_THE_SAME_BOOT_VOUCHES
       found.lost += answer->witness.disk() != named.disk();
     } else if (evidence.left.contains(node)) {
       ++found.lost;
@@ -159,7 +160,7 @@ std::optional<std::vector<PoolNodeId>> awaited_nodes(const Evidence& evidence,
   const size_t members = evidence.members.size();
   const size_t answered = members - found.silent_members.size();
   if (found.is_root_current && !is_restored) {
-    // An external etcd may have forgotten that it stood in for a majority.
+    // START_HEARS_THE_SET: an external etcd may have forgotten that it stood in for a majority.
     const bool is_enough = !evidence.has_external_etcd &&
                            found.vouching + found.majority() > found.witnesses && answered >= 2 &&
                            !found.is_pool_of_two;  // FENCE_ON_TWO
@@ -169,6 +170,7 @@ std::optional<std::vector<PoolNodeId>> awaited_nodes(const Evidence& evidence,
     if (is_enough || silent.empty()) return {};
     return silent;
   }
+  // START_HEARS_ALL_IN_A_NEW_ERA
   if (evidence.has_pool && members < 2) return std::vector<PoolNodeId>();
   // Segments alone may have come from a peer that their node does not list.
   if (!found.has_manifest && evidence.disk.counter == CommitCounter{}) {
@@ -262,9 +264,10 @@ bool may_have_lost_a_pair(const Evidence& evidence, const Findings& found) {
 
 Verdict::Doubt doubt_about_catalog(const Findings& found, bool is_restored) {
   using enum Verdict::Doubt;
-  if (found.catalog < found.floor) return lost;
+  if (found.catalog < found.floor) return lost;  // CATALOG_REACHES_THE_FLOOR
   // Its set may be so old that its losses mean nothing.
   if (is_restored || found.catalog < found.forgotten_catalog) return restore;
+  // ORDER_AFTER_THREE_LOSSES
   if (found.lost + !found.is_root_current >= tuning::kWitnessesPerDrop) return lost;
   // ORDER_BESIDE_A_LOST_MAJORITY
   if (found.lost_heads() >= found.majority() &&
@@ -282,159 +285,278 @@ bool can_guests_settle(Verdict::Doubt doubt, const Findings& found) {
          chosen_in != Epoch{} && found.catalog.epoch >= chosen_in;
 }
 
-}  // namespace
+// How far the host has got, by the highest head and the rollback marker.
+struct Progress {
+  CommitCounter reached;
+  bool is_open_ended = false;
+  Epoch last_served{};
+};
 
-Verdict judge(const Evidence& evidence) {
-  const Evidence::Disk& disk = evidence.disk;
-  const Findings found = sum_up(evidence);
-  Verdict verdict{.last_incarnation = std::max({found.last_incarnation, disk.counter.incarnation,
-                                                disk.marker.value_or(disk.counter).incarnation}),
-                  .catalog_floor = found.floor,
-                  .recovered_from = origin_of(found.top)};
-  const auto is_blocked_by = [&](Obstacle obstacle, bool holds) {
-    if (holds && !evidence.overruled.contains(obstacle)) verdict.obstacle = obstacle;
-    return verdict.obstacle != Obstacle::none;
-  };
-
-  // How far the host has got, and where that leaves this disk.
-  CommitCounter reached = decode(found.top.counter());
-  bool is_open_ended = found.top.is_open_ended() || !reached.is_unchanged();
-  Epoch last_served{found.top.stands_in_for() != 0 ? found.top.stands_in_for()
-                                                   : found.top.number().epoch()};
+Progress progress_of(const Evidence::Disk& disk, const pb::LedgerHead& top) {
+  Progress it{
+      .reached = decode(top.counter()),
+      .last_served = Epoch{top.stands_in_for() != 0 ? top.stands_in_for() : top.number().epoch()}};
+  auto& [reached, is_open_ended, last_served] = it;
+  is_open_ended = top.is_open_ended() || !reached.is_unchanged();
   if (disk.marker && *disk.marker > reached) {
     if (disk.marker->incarnation != reached.incarnation) last_served = {};
     reached = *disk.marker;
     is_open_ended |= !reached.is_unchanged();
   }
-  const bool is_blank = disk.counter == CommitCounter{};
-  const bool has_lower_counter = disk.counter < reached;
-  // A start's first commit raises the counter above all others, before it has caught up.
-  const bool is_behind = has_lower_counter || disk.state.is_overtaken();  // DISK_NOTES_THE_CATCH_UP
-  const bool is_recovered = disk.state.is_stand_in() && disk.counter.is_unchanged();
-  const bool is_old =
-      disk.state.recovering() || found.fork || (is_blank && found.is_known_to_pool) ||
-      has_missed_a_counted_change(evidence) ||
-      (has_lower_counter && (is_recovered || disk.counter.last_change() < reached.last_change()));
-  verdict.action = is_old ? Action::recover : is_behind ? Action::catch_up : Action::reboot;
-  verdict.last_change = is_old ? reached.last_change() : disk.counter.last_change();
-  verdict.is_open_ended = is_old ? is_open_ended : is_recovered && disk.state.is_open_ended();
-  if (is_old ? !is_open_ended && !found.fork : is_recovered)
-    verdict.stands_in_for = is_old ? last_served : Epoch{disk.state.stands_in_for()};
+  return it;
+}
 
-  verdict.is_mixed = found.fork ? found.last_own_epoch > found.fork : disk.state.is_mixed();
-
-  const bool is_new_host = is_blank && !is_old;
-  const pb::Era& era = evidence.etcd ? evidence.etcd->era : pb::Era::default_instance();
-  // A disk that lacks a known change is old, whatever else a restore has taken.
-  const bool is_restored =
-      evidence.etcd && !(is_new_host && era.is_new_cluster()) &&
-      (is_restored_since(evidence.etcd->record.roll_call(), era) ||
-       (!is_blank && !is_old && disk.state.confirmed_after() != era.restore()));
-  auto awaited = awaited_nodes(evidence, found, is_new_host, is_restored);
-
-  const bool marker_vouches = disk.is_own_marker && !is_behind && !is_old &&
-                              !is_unfinished(disk.state) &&
-                              found.last_incarnation <= disk.counter.incarnation;
-  if (marker_vouches) {
-    verdict.action = Action::resume;
-    is_blocked_by(Obstacle::objections, (!evidence.etcd || awaited) && !evidence.is_late);
-    return verdict;
-  }
-
-  // START_HEARS_EVERY_NODE: any of them may have seen a root that an external etcd has forgotten.
-  if (evidence.has_external_etcd && !is_new_host && !found.silent_members.empty())
-    awaited = found.silent_members;
-  // A disk that is behind would delete the pages that were moved, unless it catches up first.
-  const bool is_trusted =
-      !is_old && !is_blank && !is_behind && evidence.is_late &&
-      (evidence.overruled.contains(Obstacle::etcd) || evidence.overruled.contains(Obstacle::pool));
-  if (!is_trusted && (!evidence.etcd || awaited)) {
-    verdict.obstacle = evidence.etcd ? Obstacle::pool : Obstacle::etcd;
-    verdict.awaited = awaited.value_or(std::vector<PoolNodeId>());
-    return verdict;
-  }
-
+// The terms in which the cases are written. Each depends only on those above it.
+struct Facts {
+  const Evidence& evidence;
+  const Evidence::Disk& disk = evidence.disk;
   const pb::LedgerRoot& root =
       evidence.etcd ? evidence.etcd->root : pb::LedgerRoot::default_instance();
-  verdict.follows_other_boot =
-      may_hold_lease(evidence.machine, found.top) || may_hold_lease(evidence.machine, root.head());
-  // A start on another machine leaves its traces only in etcd and on two nodes.
-  verdict.outlasts_lease = verdict.follows_other_boot ||
-                           (is_restored && !is_new_host && may_have_lost_a_pair(evidence, found));
-  const bool is_current = verdict.action == Action::reboot;
-  verdict.lacks_root = is_restored && !root.head().has_counter() &&
-                       (era.is_new_cluster() || (root.epoch() == 0 && !is_blank &&
-                                                 disk.state.confirmed_after() == era.restore()));
-  if (is_blocked_by(
-          Obstacle::other_machine,
-          !evidence.machine.takes_over && ran_elsewhere(evidence, root, found, is_current)) ||
-      is_blocked_by(Obstacle::shared_key,
-                    evidence.machine.takes_over && must_revoke_key(evidence, root, found)))
-    return verdict;
-  if (!evidence.etcd) {
-    verdict.action = Action::resume;
-    return verdict;
-  }
+  const pb::Era& era = evidence.etcd ? evidence.etcd->era : pb::Era::default_instance();
+  Findings found = sum_up(evidence);
+  Progress host = progress_of(disk, found.top);
 
-  const bool has_pool = evidence.has_pool || found.is_known_to_pool;
+  // The disk: rule 8.
+  bool is_blank = disk.counter == CommitCounter{};
+  bool has_lower_counter = disk.counter < host.reached;
+  // DISK_NOTES_THE_CATCH_UP: a start's first commit raises the counter above all others.
+  bool is_behind = has_lower_counter || disk.state.is_overtaken();
+  // RETURNING_RECOVERED_DISK_IS_OLD
+  bool is_recovered = disk.state.is_stand_in() && disk.counter.is_unchanged();
+  bool is_old = disk.state.recovering() || found.fork || (is_blank && found.is_known_to_pool) ||
+                has_missed_a_counted_change(evidence) ||
+                (has_lower_counter &&
+                 (is_recovered || disk.counter.last_change() < host.reached.last_change()));
+  bool is_current = !is_old && !is_behind;
+  bool is_new_host = is_blank && !is_old;
+  bool is_mixed = found.fork ? found.last_own_epoch > found.fork : disk.state.is_mixed();
+  // A disk that is behind would delete the pages that were moved, unless it catches up first.
+  bool is_trusted =
+      is_current && !is_blank && evidence.is_late &&
+      (evidence.overruled.contains(Obstacle::etcd) || evidence.overruled.contains(Obstacle::pool));
+
+  // etcd: rules 12 and 13. A disk that lacks a known change is old, whatever else a restore has
+  // taken.
+  bool is_restored = evidence.etcd && !(is_new_host && era.is_new_cluster()) &&
+                     (is_restored_since(evidence.etcd->record.roll_call(), era) ||
+                      (!is_blank && !is_old && disk.state.confirmed_after() != era.restore()));
   // A supervisor cannot tell a cold start from one on old disks.
-  const bool may_have_gone_back =
-      evidence.has_external_etcd || !is_of_era(evidence.etcd->record.roll_call(), era);
-  // It may be a clone that was replaced, or etcd may have lost the only record of a move.
-  verdict.may_have_rival = !evidence.machine.takes_over && !is_new_host &&
-                           ((has_lower_counter && may_hold_lease(evidence.machine, root.head())) ||
-                            (!has_pool && !is_of_era(evidence.etcd->record.roll_call(), era)));
-  const bool has_lost_majority = found.lost_heads() >= found.majority();
-  if (verdict.action != Action::reboot && has_pool) {
-    verdict.doubt =
-        verdict.is_mixed ? Verdict::Doubt::mixed : doubt_about_catalog(found, is_restored);
-    const bool distrusts_root = is_old && may_have_gone_back;
-    const bool has_doubt = verdict.doubt != Verdict::Doubt::none;
-    if ((has_doubt || distrusts_root) && !found.silent_members.empty() && !is_trusted) {
-      verdict.obstacle = Obstacle::pool;
-      verdict.awaited = found.silent_members;
-      return verdict;
-    }
-    if (!has_doubt && distrusts_root && may_have_lost_a_pair(evidence, found))
-      verdict.doubt = Verdict::Doubt::unannounced_restore;
-    verdict.guests_can_settle_doubt = can_guests_settle(verdict.doubt, found);
-  }
-  if (is_old) {
-    if (is_restored && !has_pool) verdict.doubt = Verdict::Doubt::restore;
-    // A recovery's first commit replaces the timeline that showed the fork.
-    const bool is_blind =
-        found.fork || (disk.state.recovering() && disk.counter.last_change() == kUnknownChange);
-    if (has_lost_majority || (is_blind && disk.counter >= reached)) {
-      verdict.last_change = kUnknownChange;
-      verdict.is_open_ended = false;
-      verdict.stands_in_for = {};
-    }
-    // Without a pool, nothing keeps a restored etcd from issuing an incarnation again. So a backup
-    // from before that can outrank the disk that has served since.
-    is_blocked_by(Obstacle::old_by_a_backup,
-                  is_restored && !has_pool && disk.has_vms && !disk.state.recovering());
-    return verdict;
-  }
+  bool is_new_era = evidence.etcd && !is_of_era(evidence.etcd->record.roll_call(), era);
+  bool may_have_gone_back = evidence.has_external_etcd || is_new_era;
+  bool distrusts_root = is_old && may_have_gone_back;
 
-  const bool has_later_writes = disk.counter.last_change() > reached.last_change();
+  // The pool: rule 7.
+  bool has_pool = evidence.has_pool || found.is_known_to_pool;
+  bool has_lost_majority = found.lost_heads() >= found.majority();
+  std::optional<std::vector<PoolNodeId>> awaited =
+      awaited_nodes(evidence, found, is_new_host, is_restored);
+  bool needs_catalog = !is_current && has_pool;  // RETURNING_DISK_TAKES_THE_CATALOG
+  Doubt doubt = !needs_catalog ? Doubt::none
+                : is_mixed     ? Doubt::mixed
+                               : doubt_about_catalog(found, is_restored);
+  bool has_doubt = doubt != Doubt::none;
+  // ORDER_FOR_AN_UNSURE_PAIR
+  bool has_unsure_pair =
+      needs_catalog && !has_doubt && distrusts_root && may_have_lost_a_pair(evidence, found);
+};
+
+bool marker_vouches(const Facts& it) {
+  return it.disk.is_own_marker && it.is_current && !is_unfinished(it.disk.state) &&
+         it.found.last_incarnation <= it.disk.counter.incarnation;
+}
+
+// START_HEARS_EVERY_NODE: any of them may have seen a root that an external etcd has forgotten.
+bool awaits_every_node(const Facts& it) {
+  return it.evidence.has_external_etcd && !it.is_new_host && !it.found.silent_members.empty();
+}
+
+// ORDER_AFTER_A_LOST_MAJORITY and ORDER_AFTER_A_LOST_PAIR.
+bool has_lost_witnesses(const Facts& it) {
+  return it.has_lost_majority || (it.may_have_gone_back && it.found.lost_heads() >= 2) ||
+         (it.is_behind && it.host.reached.last_change() == kUnknownChange);
+}
+
+// ORDER_FOR_OTHER_LAST_WRITES and ORDER_FOR_AN_UNNAMED_CATALOG.
+bool has_other_last_writes(const Facts& it) {
+  const bool has_later_writes = it.disk.counter.last_change() > it.host.reached.last_change();
   // Only disks without local pages have served since this one made them.
-  is_open_ended |= found.top.stands_in_for() != 0 &&
-                   last_served == make_epoch(disk.counter.incarnation, disk.state.boot());
-  const bool is_catalog_unsure =
-      verdict.doubt != Verdict::Doubt::none || found.catalog > decode(found.top.catalog());
-  if (is_trusted || is_blocked_by(Obstacle::restore, is_restored && !is_blank) ||
-      evidence.overruled.contains(Obstacle::restore) ||
-      is_blocked_by(Obstacle::maybe_not_new,
-                    is_restored && !has_pool && evidence.members.size() < 2) ||
+  const bool is_open_ended =
+      it.host.is_open_ended ||
+      (it.found.top.stands_in_for() != 0 &&
+       it.host.last_served == make_epoch(it.disk.counter.incarnation, it.disk.state.boot()));
+  const bool is_catalog_unsure = it.has_doubt || it.found.catalog > decode(it.found.top.catalog());
+  return it.is_behind &&
+         ((has_later_writes && !is_open_ended) || (it.disk.has_drops && is_catalog_unsure));
+}
+
+// In the order of the table, so each case knows that none before it holds.
+enum class Case : uint8_t {
+  unopposed_so_far,
+  vouched_for,
+  etcd_unheard,
+  every_node_unheard,
+  witnesses_unheard,
+  ran_elsewhere,
+  shares_its_key,
+  trusted_without_etcd,
+  catalog_unheard,
+  old_by_a_backup,
+  old,
+  trusted,
+  restored,
+  maybe_not_new,
+  forgotten_set,
+  lost_witnesses,
+  other_last_writes,
+  confirmed,
+};
+
+struct Row {
+  Case name;
+  std::optional<Obstacle> outcome;  // Nothing if the case does not hold.
+};
+
+Row first_case(const Facts& it) {
+  const Evidence& evidence = it.evidence;
+  const bool has_etcd = evidence.etcd.has_value();
+  const bool is_restored = it.is_restored;
+  const bool takes_over = evidence.machine.takes_over;
+  const auto waits_for = [](Obstacle obstacle, bool holds) {
+    return holds ? std::optional(obstacle) : std::nullopt;
+  };
+  const auto goes_on = std::bind_front(waits_for, Obstacle::none);
+  const auto is_blocked_by = [&](Obstacle obstacle, bool holds) {
+    return waits_for(obstacle, holds && !evidence.overruled.contains(obstacle));
+  };
+  const std::initializer_list<Row> table = {
+      // A restart.
+      {Case::unopposed_so_far,
+       is_blocked_by(Obstacle::objections,
+                     marker_vouches(it) && (!has_etcd || it.awaited) && !evidence.is_late)},
+      {Case::vouched_for, goes_on(marker_vouches(it))},
+      // Rule 7: who must be heard.
+      {Case::etcd_unheard, waits_for(Obstacle::etcd, !it.is_trusted && !has_etcd)},
+      {Case::every_node_unheard,
+       waits_for(Obstacle::pool, !it.is_trusted && awaits_every_node(it))},
+      {Case::witnesses_unheard, waits_for(Obstacle::pool, !it.is_trusted && it.awaited)},
+      // Rule 9: whose host it is.
+      {Case::ran_elsewhere,
+       is_blocked_by(Obstacle::other_machine,
+                     !takes_over && ran_elsewhere(evidence, it.root, it.found, it.is_current))},
+      {Case::shares_its_key,
+       is_blocked_by(Obstacle::shared_key,
+                     takes_over && must_revoke_key(evidence, it.root, it.found))},
+      {Case::trusted_without_etcd, goes_on(!has_etcd)},
+      // RECOVERY_HEARS_ALL
+      {Case::catalog_unheard,
+       waits_for(Obstacle::pool, it.needs_catalog && (it.has_doubt || it.distrusts_root) &&
+                                     !it.found.silent_members.empty())},
+      // Without a pool, nothing keeps a restored etcd from issuing an incarnation again. So a
+      // backup
+      // from before that can outrank the disk that has served since.
+      {Case::old_by_a_backup, is_blocked_by(Obstacle::old_by_a_backup,
+                                            it.is_old && is_restored && !it.has_pool &&
+                                                it.disk.has_vms && !it.disk.state.recovering())},
+      {Case::old, goes_on(it.is_old)},
+      // Nothing shows the disk to be old. But that evidence may have been lost.
+      {Case::trusted, goes_on(it.is_trusted || evidence.overruled.contains(Obstacle::restore))},
+      // ORDER_AFTER_A_RESTORE
+      {Case::restored, is_blocked_by(Obstacle::restore, is_restored && !it.is_blank)},
+      {Case::maybe_not_new,
+       is_blocked_by(Obstacle::maybe_not_new,
+                     is_restored && !it.has_pool && evidence.members.size() < 2)},
       // ORDER_FOR_A_FORGOTTEN_SET
-      is_blocked_by(Obstacle::forgotten_set,
-                    !has_pool && evidence.members.empty() && found.has_later_set) ||
-      is_blocked_by(Obstacle::lost_witnesses,
-                    has_lost_majority || (may_have_gone_back && found.lost_heads() >= 2) ||
-                        (is_behind && reached.last_change() == kUnknownChange)))
-    return verdict;
-  is_blocked_by(Obstacle::other_last_writes, is_behind && ((has_later_writes && !is_open_ended) ||
-                                                           (disk.has_drops && is_catalog_unsure)));
+      {Case::forgotten_set,
+       is_blocked_by(Obstacle::forgotten_set,
+                     !it.has_pool && evidence.members.empty() && it.found.has_later_set)},
+      {Case::lost_witnesses, is_blocked_by(Obstacle::lost_witnesses, has_lost_witnesses(it))},
+      {Case::other_last_writes,
+       is_blocked_by(Obstacle::other_last_writes, has_other_last_writes(it))},
+      {Case::confirmed, goes_on(true)}};
+  return *std::ranges::find_if(table, [](const Row& row) { return row.outcome.has_value(); });
+}
+
+// What is to be done with the disk, and what the run's first head says of it.
+Verdict judge_disk(const Facts& it) {
+  const Evidence::Disk& disk = it.disk;
+  Verdict verdict{.action = it.is_old      ? Action::recover
+                            : it.is_behind ? Action::catch_up
+                                           : Action::reboot,
+                  .is_mixed = it.is_mixed,
+                  .last_incarnation = std::max({it.found.last_incarnation, disk.counter.incarnation,
+                                                disk.marker.value_or(disk.counter).incarnation}),
+                  .last_change = (it.is_old ? it.host.reached : disk.counter).last_change(),
+                  .catalog_floor = it.found.floor,
+                  .recovered_from = origin_of(it.found.top)};
+  if (it.is_old) {
+    verdict.is_open_ended = it.host.is_open_ended;
+    if (!it.host.is_open_ended && !it.found.fork) verdict.stands_in_for = it.host.last_served;
+  } else if (it.is_recovered) {
+    verdict.is_open_ended = disk.state.is_open_ended();
+    verdict.stands_in_for = Epoch{disk.state.stands_in_for()};
+  }
+  return verdict;
+}
+
+// LEASE_ENDS_BEFORE_THE_FIRST_HEAD
+void add_last_run(const Facts& it, Verdict& verdict) {
+  const HostMachine& own = it.evidence.machine;
+  verdict.follows_other_boot =
+      may_hold_lease(own, it.found.top) || may_hold_lease(own, it.root.head());
+  // A start on another machine leaves its traces only in etcd and on two nodes.
+  verdict.outlasts_lease =
+      verdict.follows_other_boot ||
+      (it.is_restored && !it.is_new_host && may_have_lost_a_pair(it.evidence, it.found));
+  verdict.lacks_root =
+      it.is_restored && !it.root.head().has_counter() &&
+      (it.era.is_new_cluster() || (it.root.epoch() == 0 && !it.is_blank &&
+                                   it.disk.state.confirmed_after() == it.era.restore()));
+}
+
+// It may be a clone that was replaced, or etcd may have lost the only record of a move.
+bool may_have_rival(const Facts& it) {
+  const HostMachine& own = it.evidence.machine;
+  return !own.takes_over && !it.is_new_host &&
+         ((it.has_lower_counter && may_hold_lease(own, it.root.head())) ||
+          (!it.has_pool && it.is_new_era));
+}
+
+// For a start that has heard all the nodes that it needs.
+void add_doubts(const Facts& it, Verdict& verdict) {
+  if (it.has_unsure_pair) verdict.doubt = Doubt::unannounced_restore;
+  verdict.guests_can_settle_doubt = can_guests_settle(verdict.doubt, it.found);
+  if (!it.is_old) return;
+  if (it.is_restored && !it.has_pool) verdict.doubt = Doubt::restore;
+  // BLIND_RECOVERY_NAMES_NO_CHANGE. A recovery's first commit replaces the timeline that showed the
+  // fork.
+  const bool is_blind = it.found.fork || (it.disk.state.recovering() &&
+                                          it.disk.counter.last_change() == kUnknownChange);
+  if (it.has_lost_majority || (is_blind && it.disk.counter >= it.host.reached)) {
+    verdict.last_change = kUnknownChange;
+    verdict.is_open_ended = false;
+    verdict.stands_in_for = {};
+  }
+}
+
+}  // namespace
+
+// The further down the table a start has come, the more of its verdict is known.
+Verdict judge(const Evidence& evidence) {
+  const Facts facts{evidence};
+  const auto [name, outcome] = first_case(facts);
+  Verdict verdict = judge_disk(facts);
+  verdict.obstacle = outcome.value_or(Obstacle::none);
+  if (name <= Case::vouched_for || name == Case::trusted_without_etcd)
+    verdict.action = Action::resume;
+  if (name == Case::every_node_unheard || name == Case::catalog_unheard)
+    verdict.awaited = facts.found.silent_members;
+  if (name == Case::witnesses_unheard) verdict.awaited = facts.awaited.value_or(verdict.awaited);
+  if (name >= Case::ran_elsewhere) add_last_run(facts, verdict);
+  if (name >= Case::catalog_unheard) {
+    verdict.may_have_rival = may_have_rival(facts);
+    verdict.doubt = facts.doubt;
+  }
+  if (name > Case::catalog_unheard) add_doubts(facts, verdict);
   return verdict;
 }
 

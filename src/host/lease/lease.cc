@@ -31,6 +31,7 @@ Task<> Lease::await_held() {
   }
 }
 
+// LEASE_ENDS_BEFORE_THE_FIRST_HEAD
 Task<> outlast_lease(Loop& loop) {
   const BootTime end = loop.boot_time() + tuning::kLeaseSuccessorWait;
   while (loop.boot_time() < end) co_await loop.sleep(end - loop.boot_time());

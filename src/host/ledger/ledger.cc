@@ -54,6 +54,7 @@ Task<> Ledger::begin_recording(pb::Manifest manifest) {
   scope_.spawn(catalog_loop());
 }
 
+// CATALOG_BEFORE_SERVING
 Task<> Ledger::await_first_catalog() {
   while (stored_catalog_ == 0) co_await progress_.wait();
 }
@@ -62,13 +63,15 @@ Serial Ledger::floor() const {
   return stored_catalog_ > 0 ? Serial{epoch(), stored_catalog_} : index_.drops().floor();
 }
 
-// Makes a head unless the last one is current, and returns its count.
+// Makes a head unless the last one is current, and returns its count. COMMIT_BEFORE_RECORD: the
+// counter is that of the last durable commit.
 uint64_t Ledger::update_head() {
   CommitCounter counter = index_writer_.counter();
   const Serial catalog{epoch(), catalogs_.made()};
   const pb::Serial& set = witnesses_.sets().current().number();
   if (counter != decode(head_.counter()) || catalog != decode(head_.catalog()) ||
       floor() != decode(head_.catalog_floor()) || decode(set) != decode(head_.witness_set())) {
+    ensure(counter >= decode(head_.counter()), "a run's heads never go back");
     counter.machine = owner_.machine.id;
     *head_.mutable_number() = encode(Serial{epoch(), head_.number().count() + 1});
     *head_.mutable_counter() = encode(counter);
@@ -141,7 +144,7 @@ bool Ledger::is_from_lost_future(HeadPlace place, const pb::LedgerHead& head) {
 void Ledger::count_receipts() {
   const LedgerMarks majority = witnesses_.marks_of(Quorum::majority);
   witnessed_head_ = std::max(witnessed_head_, majority.head);
-  counted_head_ = std::max(counted_head_, majority.head);
+  counted_head_ = std::max(counted_head_, majority.head);  // MAJORITY_OF_THE_SET
   manifest_ = std::max(manifest_, majority.manifest);
   lease_.renew(majority.asked_at);
 
@@ -150,7 +153,7 @@ void Ledger::count_receipts() {
         stored > stored_catalog_) {
       catalogs_.note_stored(stored_catalog_ = stored);
     }
-    settle_drops(witnesses_.marks_of(Quorum::three).catalog);
+    settle_drops(witnesses_.marks_of(Quorum::three).catalog);  // DROP_ON_THREE
   }
   review_root();
   progress_.notify();
@@ -191,8 +194,8 @@ bool Ledger::lacks_third_record() const {
   return witnesses_.responds(Quorum::any_two) && !can_publish();
 }
 
-// A change may have waited long for something else. The pool is pinged meanwhile, but etcd is not,
-// so only a fresh answer of etcd counts.
+// REFUSAL_BEFORE_COMMIT. A change may have waited long for something else. The pool is pinged
+// meanwhile, but etcd is not, so only a fresh answer of etcd counts.
 Task<bool> Ledger::await_reach(Deadline change, Need need) {
   const Quorum quorum = need.drops > 0 ? Quorum::three : Quorum::majority;
   NoProgressTimer& timer = need.drops > 0 ? catalog_timer_ : reach_timer_;

@@ -50,6 +50,7 @@ auto WitnessGroup::reached_by(Quorum quorum, Value value) const {
   const auto in = [&](const pb::WitnessSet& set) {
     boost::container::small_vector<T, 2 * tuning::kWitnessesPerHost> values;
     for (const auto& [id, link] : nodes_) {
+      // RECEIPT_NAMES_THE_BOOT
       if (quorum == Quorum::any_two || link.is_named_by(set)) values.push_back(value(link));
     }
     const size_t needed = quorum == Quorum::any_two ? 2
@@ -61,6 +62,7 @@ auto WitnessGroup::reached_by(Quorum quorum, Value value) const {
     return values.size() < needed ? lowest<T>() : values[needed - 1];
   };
   const T current = in(sets_.current());
+  // BOTH_SETS_WHILE_IN_DOUBT
   return sets_.has_proposed() ? std::min(current, in(sets_.proposed())) : current;
 }
 
@@ -157,6 +159,7 @@ void WitnessGroup::propose_empty_set(Serial number) {
 }
 
 void WitnessGroup::adopt_proposal() {
+  ensure(sets_.has_proposed(), "only a set that was proposed becomes current");
   *sets_.mutable_current() = sets_.proposed();
   sets_.clear_proposed();
 }

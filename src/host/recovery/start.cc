@@ -327,6 +327,7 @@ Task<> Start::call_for_rival(StoredRoot stored) {
 
 // A restored etcd can issue an incarnation twice, so each counts its boots from a random point.
 Task<> Start::take_epoch(StoredRoot stored, uint32_t above, bool is_new_host) {
+  ensure(!epoch_, "a start gives up one epoch before it takes the next");
   last_tried_ = std::max(last_tried_, above) + 1;
   const Epoch epoch = make_epoch(last_tried_, machine_.loop.random() % INT32_MAX + 1);
   pb::LedgerRoot root = stored.root;

@@ -557,6 +557,9 @@ Verdict judge(const Evidence& evidence) {
     verdict.doubt = facts.doubt;
   }
   if (name > Case::catalog_unheard) add_doubts(facts, verdict);
+  ensure(verdict.action != Action::resume || facts.is_current, "only a current disk resumes");
+  ensure(verdict.obstacle != Obstacle::none || verdict.action == Action::resume || evidence.etcd,
+         "only a start that resumes does without etcd");
   return verdict;
 }
 

@@ -645,3 +645,6 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N2503](2503-n2503-a-busy-swap-disk-fails-vm-add.md) | A busy swap disk fails `vm add` | Fixed |
 | [N2504](2504-n2504-plan-fits-vms-that-a-host-refuses.md) | `plan` fits VMs that a host refuses | Fixed |
 | [N2505](2505-n2505-advised-commands-fail.md) | The commands of `host advise` fail | Fixed |
+| [N2460](2460-n2460-a-machine-lists-its-boots.md) | A replaced clone with the same hardware ids takes its host back | Fixed |
+| [N2461](2461-n2461-a-move-revokes-the-former-key.md) | A moved host's former machine keeps a working key | Fixed |
+| [N2462](2462-n2462-a-successor-waits-after-an-old-etcd.md) | A moved host without a pool waits for an order after etcd has gone back | Open |

@@ -10,14 +10,15 @@ from tests.campaign.history import History, Span
 from tests.campaign.network import Network
 from tests.campaign.node import Node, address_of
 from tests.campaign.tools import now, spawn, until
-from tests.harness.processes import ROOT, TIERSWAP, compile_c, run
+from tests.harness.processes import TIERSWAP, compile_c, run
+from tests.harness.releases import program_of
 
 GUEST_GROUP = "nogroup"
 COMMAND_S = 150  # A command that takes longer has hung.
 
 
 def earlier_release() -> str:
-    return os.environ.get("TIERSWAP_EARLIER") or run(ROOT / "tools/build-revision", Path(TIERSWAP).parent, "0.1.0", timeout=None).stdout.strip()
+    return os.environ.get("TIERSWAP_EARLIER") or program_of("0.1.0")
 
 
 class Cluster:

@@ -1,17 +1,16 @@
 """A member may go from an earlier release to this build and back. Its disk is never taken for damaged or old."""
 
-from pathlib import Path
-
 from tests.etcd.member_disks import MemberDiskTest
 from tests.harness.cluster import Cluster
-from tests.harness.processes import ROOT, TIERSWAP, run
+from tests.harness.processes import TIERSWAP
+from tests.harness.releases import program_of
 
 
 class ToAndFro(MemberDiskTest):
     release = "0.3.0"
 
     def setUp(self) -> None:
-        self.earlier = run(ROOT / "tools/build-revision", Path(TIERSWAP).parent, self.release, timeout=None).stdout.strip()
+        self.earlier = program_of(self.release)
 
     def play(self, members: int) -> None:
         self.cluster = self.enterContext(Cluster(program=self.earlier, etcd_nodes=members, **self.plan))

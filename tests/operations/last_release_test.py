@@ -1,6 +1,6 @@
 """Whatever an earlier release has stored or started survives the upgrade to this build.
 
-tools/build-revision builds the releases from Git. TIERSWAP_EARLIER names a program that takes the place of the last one.
+`make releases` builds the releases from Git. TIERSWAP_EARLIER names a program that takes the place of the last one.
 """
 
 import contextlib
@@ -22,7 +22,8 @@ from tests.harness.known_bugs import known_bug
 from tests.harness.linux_guest import LinuxGuest
 from tests.harness.memory_guest import PAGE, MemoryGuest
 from tests.harness.nbd_client import NbdClient
-from tests.harness.processes import PATIENCE_S, ROOT, TIERSWAP, is_running, run, wait_until
+from tests.harness.processes import PATIENCE_S, TIERSWAP, is_running, run, wait_until
+from tests.harness.releases import program_of
 from tests.operations.upgrade_test import PAGES, Load, WaitingDisk
 
 TIERS = ("dram_bytes", "local_bytes", "pool_bytes")
@@ -41,7 +42,7 @@ class UpgradeTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls) -> None:
         chosen = os.environ.get("TIERSWAP_EARLIER") if cls.release == LAST_RELEASE else None
-        cls.earlier = chosen or run(ROOT / "tools/build-revision", Path(TIERSWAP).parent, cls.release, timeout=None).stdout.strip()
+        cls.earlier = chosen or program_of(cls.release)
 
     def start(self, **options: object) -> None:
         self.cluster = self.enterContext(Cluster(program=self.earlier, pool_node_nvm="256MiB", **options))

@@ -325,6 +325,32 @@ class StoredPagesOfTheFirstRelease(StoredPages):
         self.assertGreaterEqual(self.readable_pages(), in_pool)
 
 
+class HostWithoutAPool(UpgradeTest):
+    """Only etcd can confirm its disk."""
+
+    def test_it_keeps_its_pages_through_an_upgrade_with_a_reboot_and_the_next_reboot(self) -> None:
+        self.start(etcd_nodes=1, pool_nodes=0)
+        uri, pages = self.add_vm("disk", 64 * PAGE), random.randbytes(64 * PAGE)
+        with NbdClient(uri) as disk:
+            self.assertEqual(disk.write(0, pages), 0)
+        for _ in range(2):
+            self.cluster.kill(*self.names)
+            for name in self.names:
+                self.cluster.forget_uptime(name)
+            self.start_this_build(*self.names)
+            self.cluster.wait_healthy()
+            with NbdClient(uri) as disk:
+                self.assertTrue(disk.read(0, len(pages)) == pages, "a page is wrong")
+
+
+class HostOfTheSecondReleaseWithoutAPool(HostWithoutAPool):
+    release = SECOND_RELEASE
+
+
+class HostOfTheFirstReleaseWithoutAPool(HostWithoutAPool):
+    release = FIRST_RELEASE
+
+
 class UndoneUpgrade(UpgradeTest):
     release = FIRST_RELEASE
 

@@ -147,10 +147,9 @@ class BadInput(CommandTest):
     def test_a_quota_that_cannot_be_reserved(self):
         self.assert_refused(self.add("huge", size="64GiB", quota="64GiB"), "quota")
 
-    def test_the_old_name_of_the_write_timeout_is_read_but_not_beside_the_new(self):
-        self.assert_refused(self.run_changed("host/0", write_timeout_s=None, hold_s="long"), "`hold_s` must be a whole number")
-        self.assert_refused(self.run_changed("host/0", write_timeout_s=None, hold_s=5, policy="lucky"), "no policy 'lucky'")
-        self.assert_refused(self.run_changed("host/0", hold_s=5), "`hold_s` is the old name of `write_timeout_s`")
+    def test_the_write_timeout_has_one_name(self) -> None:
+        self.assert_refused(self.run_changed("host/0", write_timeout_s="long"), "`write_timeout_s` must be a whole number")
+        self.assert_refused(self.run_changed("host/0", write_timeout_s=5, policy="lucky"), "no policy 'lucky'")
 
     def test_a_name_of_the_cluster_that_leaves_a_superblock_no_room(self):
         self.assert_refused(self.run_changed("host/0", cluster="x" * 201), "`cluster`", "200 bytes")

@@ -144,15 +144,9 @@ Result<> read_table(const toml::table& table, const fs::path& file, const Settin
   for (const auto& [key, node] : table) {
     if (std::ranges::count(nested, key.str()) > 0) continue;
     const std::string where = place_of(key.str(), node, file);
-    const auto setting = std::ranges::find_if(settings, [name = key.str()](const Setting& it) {
-      return it.key == name || (!name.empty() && it.former_key == name);
-    });
+    const auto setting = std::ranges::find(settings, key.str(), &Setting::key);
     if (setting == settings.end()) {
       return fail(Code::invalid, where + " is not a setting; correct or remove it");
-    }
-    if (key.str() != setting->key && table.contains(setting->key)) {
-      return fail(Code::invalid,
-                  fmt::format("{} is the old name of `{}`; remove it", where, setting->key));
     }
     const Result<> read =
         std::visit(Reader{node, fs::absolute(file).parent_path()}, setting->target);

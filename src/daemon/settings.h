@@ -21,7 +21,6 @@ struct Setting {
   Target target;
   std::string help;
   Need need = Need::optional;
-  std::string former_key{};  // Still accepted, so that existing files load. Never written.
 };
 
 inline constexpr auto kRequired = Setting::Need::required;

@@ -150,6 +150,7 @@ class BadInput(CommandTest):
     def test_the_write_timeout_has_one_name(self) -> None:
         self.assert_refused(self.run_changed("host/0", write_timeout_s="long"), "`write_timeout_s` must be a whole number")
         self.assert_refused(self.run_changed("host/0", write_timeout_s=5, policy="lucky"), "no policy 'lucky'")
+        self.assert_refused(self.run_changed("host/0", write_timeout_s=None, hold_s=5, policy="lucky"), "`hold_s` is not a setting")
 
     def test_a_name_of_the_cluster_that_leaves_a_superblock_no_room(self):
         self.assert_refused(self.run_changed("host/0", cluster="x" * 201), "`cluster`", "200 bytes")

@@ -65,11 +65,8 @@ Settings settings_of(HostConfig& config) {
              {"threads", &config.threads,
               "How many compress and encrypt, besides each VM's own. 0: one for each core, from 2 "
               "to 8."},
-             {.key = "write_timeout_s",
-              .target = &config.write_timeout_s,
-              .help =
-                  "How long attempts to free space may fail before a swap disk's write is refused.",
-              .former_key = "hold_s"},
+             {"write_timeout_s", &config.write_timeout_s,
+              "How long attempts to free space may fail before a swap disk's write is refused."},
              {"request_memory", &config.request_memory,
               "The most that all VMs' requests may hold. Each VM is charged 16 MiB of it."},
              {"has_pool", &config.has_pool,

@@ -1,5 +1,8 @@
 #include "host/daemon/earlier_guests.h"
 
+#include <spdlog/spdlog.h>
+
+#include "host/daemon/guest_limits.h"
 #include "host/daemon/tuning.h"
 #include "host/daemon/vm_sockets.h"
 
@@ -64,6 +67,30 @@ Result<> list_if_dimm(const GuestRecords& records, const PagedVm& vm, const Page
   return records.update(main.status.spec(), std::bind_front(list_dimm, spec));
 }
 
+// Returns false if it must be tried again.
+Task<bool> apply_pending_limits(const GuestRecords& records, HostControl& control,
+                                const pb::VmStatus& vm) {
+  const pb::VmSpec& spec = vm.spec();
+  std::optional<pb::GuestRecord> record = records.read(spec.name());
+  if (!record || !record->is_pending() || !is_record_of(spec, *record)) co_return true;
+  if (record->ram_bytes() > 0 && !shows_limits(vm)) co_return false;
+  keep_rate_of(spec, *record);
+  pb::Request request;
+  pb::VmLimits& limits = *request.mutable_set_vm() = record->limits();
+  limits.set_name(spec.name());
+  limits.set_id(spec.id());
+  limits.clear_quota_bytes();  // It has had these two from its start.
+  limits.clear_resident_bytes();
+  // It gives way to an operator's change, and overtakes none.
+  const RequestTime sent{.ticket = control.now(), .arrival = Time::min()};
+  const Result<pb::Reply> set = co_await control.change(std::move(request), sent);
+  for (const Code passing : {Code::unreachable, Code::conflict, Code::fenced}) {
+    if (failed_with(set, passing)) co_return false;
+  }
+  if (!set) spdlog::error("VM {} lacks its guest's limits: {}", spec.name(), set.error().message);
+  co_return records.update(spec, &pb::GuestRecord::clear_is_pending).has_value();
+}
+
 }  // namespace
 
 Task<> record_earlier_guests(Loop& loop, const HostConfig& config, HostControl& control) {
@@ -85,6 +112,8 @@ Task<> record_earlier_guests(Loop& loop, const HostConfig& config, HostControl& 
       is_done &= add_missing_record(records, vm, sharing).has_value();
       for (const PagedVm& main : paged) is_done &= list_if_dimm(records, vm, main).has_value();
     }
+    for (const pb::VmStatus& vm : now.shard().vms())
+      is_done &= co_await apply_pending_limits(records, control, vm);
   }
 }
 

@@ -66,7 +66,8 @@ class Port final : public Network {
 
   // For a test that breaks into this machine: it may change each message that the machine sends.
   std::function<void(bool is_reply, Bytes& message)> tamper;
-  Duration extra_latency{};  // On all that it sends.
+  uint32_t protocol = kProtocolVersion;  // The newest that its later connections offer.
+  Duration extra_latency{};              // On all that it sends.
   Bandwidth sending;
   Bandwidth receiving;
 

@@ -21,8 +21,9 @@ Socket::Ends Socket::pair(Port& near, Port& far) {
   near_socket->far_ = far_socket;
   far_socket->far_ = near_socket;
   far_socket->was_accepted_ = true;
-  return {std::make_unique<Handle>(near_socket, far.name()),
-          std::make_unique<Handle>(far_socket, near.name())};
+  const uint32_t protocol = std::min(near.protocol, far.protocol);
+  return {std::make_unique<Handle>(near_socket, far.name(), protocol),
+          std::make_unique<Handle>(far_socket, near.name(), protocol)};
 }
 
 void Socket::when_greeted(std::unique_ptr<Handle> end, Time deadline, Port::Connected connected) {

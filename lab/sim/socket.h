@@ -54,11 +54,12 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
 class Socket::Handle final : public Connection {
  public:
-  Handle(std::shared_ptr<Socket> socket, std::string peer)
-      : socket_(std::move(socket)), peer_(std::move(peer)) {}
+  Handle(std::shared_ptr<Socket> socket, std::string peer, uint32_t protocol)
+      : socket_(std::move(socket)), peer_(std::move(peer)), protocol_(protocol) {}
   ~Handle() override { socket_->close(); }
 
   const std::string& peer() const override { return peer_; }
+  uint32_t protocol() const override { return protocol_; }
   void start(Callbacks callbacks) override;
   void send(Bytes message) override;
 
@@ -66,6 +67,7 @@ class Socket::Handle final : public Connection {
   friend class Socket;
   std::shared_ptr<Socket> socket_;
   std::string peer_;
+  uint32_t protocol_;
 };
 
 }  // namespace tierswap::sim

@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "base/units.h"
+#include "base/versions.h"
 #include "io/loop.h"
 
 namespace tierswap {
@@ -41,6 +42,9 @@ class Connection {
 
   // When that certificate expires. Empty in the simulator.
   virtual std::optional<std::chrono::sys_seconds> peer_expiry() const { return {}; }
+
+  // The newest version of the protocol that both ends speak.
+  virtual uint32_t protocol() const { return kProtocolVersion; }
 
   // Nothing is delivered before this.
   virtual void start(Callbacks callbacks) = 0;

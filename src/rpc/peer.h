@@ -55,6 +55,9 @@ class Peer {
   std::optional<std::chrono::sys_seconds> certificate_expiry() const {
     return connection_ ? connection_->peer_expiry() : std::nullopt;
   }
+  std::optional<uint32_t> protocol() const {
+    return connection_ ? std::optional(connection_->protocol()) : std::nullopt;
+  }
 
  private:
   struct Call {

@@ -43,7 +43,8 @@ class IoThreads::Proxy final : public Connection {
       : loop_(loop),
         thread_(std::move(thread)),
         real_(std::move(real)),
-        peer_expiry_(real_->peer_expiry()) {}
+        peer_expiry_(real_->peer_expiry()),
+        protocol_(real_->protocol()) {}
 
   ~Proxy() override {
     inbox_->proxy = nullptr;
@@ -52,6 +53,7 @@ class IoThreads::Proxy final : public Connection {
 
   const std::string& peer() const override { return real_->peer(); }
   std::optional<std::chrono::sys_seconds> peer_expiry() const override { return peer_expiry_; }
+  uint32_t protocol() const override { return protocol_; }
 
   void start(Callbacks callbacks) override {
     inbox_->callbacks = std::move(callbacks);
@@ -129,6 +131,7 @@ class IoThreads::Proxy final : public Connection {
   std::shared_ptr<Thread> thread_;
   std::unique_ptr<TlsConnection> real_;
   const std::optional<std::chrono::sys_seconds> peer_expiry_;
+  const uint32_t protocol_;
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>(this);
 };
 

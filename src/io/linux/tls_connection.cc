@@ -30,6 +30,7 @@ class TlsConnection::State : public std::enable_shared_from_this<State> {
       : stream_(std::move(stream)), framing_(framing), keys_(std::move(keys)) {}
 
   Certificate peer() { return Certificate(SSL_get0_peer_certificate(stream_.session())); }
+  uint32_t protocol() { return agreed_protocol(stream_.session()); }
 
   void start(Connection::Callbacks callbacks) {
     callbacks_ = std::move(callbacks);
@@ -202,6 +203,8 @@ TlsConnection::~TlsConnection() { state_->abandon(); }
 std::optional<std::chrono::sys_seconds> TlsConnection::peer_expiry() const {
   return state_->peer().expiry();
 }
+
+uint32_t TlsConnection::protocol() const { return state_->protocol(); }
 
 void TlsConnection::start(Callbacks callbacks) { state_->start(std::move(callbacks)); }
 void TlsConnection::send(Bytes message) { state_->send({std::move(message)}); }

@@ -18,6 +18,7 @@ class TlsConnection final : public Connection {
 
   const std::string& peer() const override { return peer_; }
   std::optional<std::chrono::sys_seconds> peer_expiry() const override;
+  uint32_t protocol() const override;
   void start(Callbacks callbacks) override;
   void send(Bytes message) override;
   void encode_and_send(std::move_only_function<SplitMessage()> encode) override;

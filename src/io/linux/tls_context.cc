@@ -5,6 +5,7 @@
 
 #include <array>
 #include <boost/asio/ssl/error.hpp>
+#include <charconv>
 
 #include "base/versions.h"
 
@@ -86,12 +87,19 @@ void allow_http(SSL_CTX* context) {
   SSL_CTX_set_alpn_select_cb(context, choose_protocol, &list);
 }
 
-Result<> check_protocol(const SSL* session) {
+uint32_t agreed_protocol(const SSL* session) {
   const unsigned char* protocol = nullptr;
   unsigned protocol_size = 0;
   SSL_get0_alpn_selected(session, &protocol, &protocol_size);
   const std::string_view name(reinterpret_cast<const char*>(protocol), protocol_size);
-  if (name.starts_with(kProtocolPrefix)) return {};
+  uint32_t version = 0;
+  if (name.starts_with(kProtocolPrefix))
+    std::from_chars(name.begin() + kProtocolPrefix.size(), name.end(), version);
+  return version;
+}
+
+Result<> check_protocol(const SSL* session) {
+  if (agreed_protocol(session) != 0) return {};
   return fail(Code::invalid, no_shared_protocol());
 }
 

@@ -16,7 +16,9 @@ inline constexpr auto kWasRevoked = "its certificate was revoked; give it its ne
 // After a handshake: the other end's name, unless its certificate was revoked.
 Result<std::string> certified_peer(const SSL* session, TlsKeys& keys);
 
-// After a handshake: whether both ends speak our protocol.
+// After a handshake: the version of our protocol that both ends speak, or zero.
+uint32_t agreed_protocol(const SSL* session);
+// Fails if there is none.
 Result<> check_protocol(const SSL* session);
 
 // Why a handshake failed, and what to change.

@@ -13,26 +13,15 @@ from tests.operations import last_release_test
 PAGES, RUN = 4608, 64
 
 
-class OmissionsAsHoles(last_release_test.UpgradeTest):
-    release = last_release_test.SECOND_RELEASE
-
+class PackedCopiesTest(last_release_test.UpgradeTest):
     def setUp(self) -> None:
-        """The host stops. pool/0 and pool/2 pack its copies while pool/1 is down, and that returns with an empty disk."""
+        """Only pool/1 runs the earlier release. Two nodes have room for all copies only if they pack them."""
         self.cluster = self.enterContext(Cluster(program=self.earlier, etcd_nodes=1, pool_nodes=3,
                                                  host_dram="1MiB", host_nvm="8MiB", pool_node_nvm="16MiB"))
         self.upgrade("etcd/0", "pool/0", "pool/2", "host/0")
         self.wait_whole()
         self.refill_and_free()
         time.sleep(2)  # For a round of releases.
-        self.cluster.kill("host/0", "pool/1")
-        self.wait_for_repair()
-        self.cluster.wipe("pool/1")
-        self.stop("pool/0")
-        self.stop("pool/2")
-        for name in ("pool/0", "pool/1", "pool/2"):
-            self.cluster.node(name).configure(nvm="48MiB")
-            self.cluster.restart(name)
-        wait_until(lambda: self.cluster.status()["pool"]["capacity_bytes"] > 140 << 20 and not self.said("POOL_NODE_CATCHING_UP"), "all to grow")
 
     def refill_and_free(self) -> None:
         dice, runs = random.Random(1), range(0, PAGES * PAGE, RUN * PAGE)
@@ -50,6 +39,23 @@ class OmissionsAsHoles(last_release_test.UpgradeTest):
     def wait_for_repair(self) -> None:
         wait_until(lambda: self.cluster.status()["pool"]["single_copy_bytes"] > 0, "the node to be missed")
         wait_until(lambda: self.cluster.status()["pool"]["single_copy_bytes"] == 0, "repair")
+
+
+class OmissionsAsHoles(PackedCopiesTest):
+    release = last_release_test.SECOND_RELEASE
+
+    def setUp(self) -> None:
+        """The host stops. pool/0 and pool/2 pack its copies while pool/1 is down, and that returns with an empty disk."""
+        super().setUp()
+        self.cluster.kill("host/0", "pool/1")
+        self.wait_for_repair()
+        self.cluster.wipe("pool/1")
+        self.stop("pool/0")
+        self.stop("pool/2")
+        for name in ("pool/0", "pool/1", "pool/2"):
+            self.cluster.node(name).configure(nvm="48MiB")
+            self.cluster.restart(name)
+        wait_until(lambda: self.cluster.status()["pool"]["capacity_bytes"] > 140 << 20 and not self.said("POOL_NODE_CATCHING_UP"), "all to grow")
 
     def said(self, code: str) -> str:
         return " ".join(problem["detail"] for problem in self.cluster.status()["problems"] if problem["code"] == code)

@@ -8,7 +8,7 @@
     SYNCS_LIE=1 python3 -m tests.campaign.run --faults reboot        shows that it notices syncs that do not save
 
 It needs root, and for each run about two cores, 1 GiB and six minutes. It leaves nothing running. TIERSWAP names the program.
-A run that opens with `upgrade` starts on TIERSWAP_EARLIER, or on release 0.1.0, which it builds.
+A run that opens with `upgrade` starts on TIERSWAP_EARLIER, or on release 0.1.0, which `make releases` builds.
 A seed repeats the choices, but not the timing. A run with a complaint leaves its history and logs under --keep.
 """
 

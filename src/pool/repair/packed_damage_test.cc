@@ -60,6 +60,12 @@ struct HalfDeadSegment {
       }
     };
   }
+  void speak_protocol_6(uint32_t n) {
+    change_answers_of(n, &pb::ReplicaQueryReply::clear_takes_packed_copies);
+    pool.nodes[n].computer.port.protocol = 6;
+    pool.nodes[n].computer.port.reset_connections();
+    pool.world.run_for(2s);
+  }
   // Former extents may have the same bytes.
   void spoil_on(uint32_t n, uint32_t slot = kSpoiledSlot) {
     const ByteView bytes = ByteView(records[slot]).substr(0, 64);
@@ -154,7 +160,7 @@ TEST(MissedRelease, CannotBeForgedByTheOtherHolder) {
 TEST(NodeOfProtocol6, KeepsTheOthersFromPackingOnlyWhileItAnswers) {
   HalfDeadSegment run;
   const uint64_t whole = run.pool.status(0).used_bytes();
-  run.change_answers_of(2, &pb::ReplicaQueryReply::clear_takes_packed_copies);
+  run.speak_protocol_6(2);
   run.pool.drain(2);  // So that it takes no segments. Without etcd it cannot leave.
   ASSERT_TRUE(run.pool.world.run_until(
       [&] { return run.pool.status(2).state() == pb::PoolMember::DRAINING; }));
@@ -172,7 +178,7 @@ TEST(NodeOfProtocol6, IsNamedByADrainOfPackedCopies) {
   run.pool.kill(2);
   run.release_on(0);
   run.run_short_of_room();
-  run.change_answers_of(1, &pb::ReplicaQueryReply::clear_takes_packed_copies);
+  run.speak_protocol_6(1);
   run.pool.drain(0);
   run.pool.world.run_for(10s);
   EXPECT_TRUE(run.pool.status(0).waiting_for().contains("upgrade pool/1"));

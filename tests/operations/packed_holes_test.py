@@ -1,4 +1,4 @@
-"""A pool node of release 0.2.0 gets a packed copy's omissions as holes. That must hold up no drain."""
+"""A pool node of release 0.2.0 gets a packed copy's omissions as holes. That must hold up no drain. One of 0.3.0 packs by itself."""
 
 import contextlib
 import random
@@ -39,6 +39,12 @@ class PackedCopiesTest(last_release_test.UpgradeTest):
     def wait_for_repair(self) -> None:
         wait_until(lambda: self.cluster.status()["pool"]["single_copy_bytes"] > 0, "the node to be missed")
         wait_until(lambda: self.cluster.status()["pool"]["single_copy_bytes"] == 0, "repair")
+
+
+class BesideTheLastRelease(PackedCopiesTest):
+    def test_an_upgraded_node_packs_to_make_room_for_second_copies(self) -> None:
+        self.cluster.kill("host/0", "pool/2")
+        self.wait_for_repair()
 
 
 class OmissionsAsHoles(PackedCopiesTest):

@@ -109,8 +109,8 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
   link.heard_at = machine_.loop.now();
   if (reply.has_replica_query()) {
     const pb::ReplicaQueryReply& said = reply.replica_query();
-    link.load = {said.used_bytes(),    said.room_bytes(), said.single_copy_bytes(),
-                 said.overdue_bytes(), said.refilling(),  said.takes_packed_copies()};
+    link.load = {said.used_bytes(), said.room_bytes(), said.single_copy_bytes(),
+                 said.overdue_bytes(), said.refilling()};
     link.room_ratio = static_cast<double>(said.room_bytes()) / static_cast<double>(own_room_() + 1);
     if (wants_reached) note_hearsay(node, said);
   }
@@ -232,7 +232,7 @@ std::set<PoolNodeId> Peers::present() const {
 }
 
 bool Peers::takes_packed_copies(PoolNodeId node) const {
-  return !version_of(node) || links_.at(node).load.takes_packed_copies;
+  return !version_of(node) || links_.at(node).peer.protocol() != 6U;
 }
 
 bool Peers::has_slow_call() const {

@@ -40,7 +40,6 @@ struct Load {
   uint64_t single_copy_bytes = 0;
   uint64_t overdue_bytes = 0;
   bool refilling = false;
-  bool takes_packed_copies = true;
 };
 
 class Peers {

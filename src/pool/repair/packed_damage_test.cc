@@ -61,7 +61,6 @@ struct HalfDeadSegment {
     };
   }
   void speak_protocol_6(uint32_t n) {
-    change_answers_of(n, &pb::ReplicaQueryReply::clear_takes_packed_copies);
     pool.nodes[n].computer.port.protocol = 6;
     pool.nodes[n].computer.port.reset_connections();
     pool.world.run_for(2s);

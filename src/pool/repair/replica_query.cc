@@ -187,7 +187,6 @@ Task<pb::Reply> ReplicaReporter::answer(InventoryVersion caller, pb::ReplicaQuer
   pb::Reply reply;
   pb::ReplicaQueryReply& said = *reply.mutable_replica_query();
   said.set_leaving(membership_.leaving());
-  said.set_takes_packed_copies(true);
   // A node that has lost its disk keeps room for these, and may ask before it has been missed here.
   said.set_single_copy_bytes(replicas_.single_copy_bytes(caller));
   said.set_overdue_bytes(rebalancer_.overdue_bytes());

@@ -173,11 +173,10 @@ std::optional<Advice::Step> move_one(Host& from, std::span<Host> hosts) {
   return step_for(guest, from.id, to.id, to.entitle(guest, to.capacity), reason);
 }
 
-// Empty if its figures can be used. Release 0.1.0 does not know its DRAM.
+// Empty if its figures can be used.
 std::string why_unknown(const Result<pb::HostStatus>& status) {
   if (!status) return "silent";
-  if (!status->shard().serving()) return "waiting";
-  return status->shard().memory().capacity_bytes() == 0 ? "old_release" : "";
+  return status->shard().serving() ? "" : "waiting";
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 namespace tierswap {
 namespace {
 
-// After any other answer the put goes ahead, and meets its own fate. 0.1.0 does not know permits.
+// After any other answer the put goes ahead, and meets its own fate.
 Link partner_in(const pb::Reply& reply, const std::vector<Link>& partners) {
   if (!reply.has_permit()) return reply.id() != 0 ? partners[0] : nullptr;
   const auto named =

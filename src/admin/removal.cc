@@ -309,7 +309,7 @@ Task<RiskSurvey> Removal::survey_for(std::string node, Addresses nodes, Time rea
   }
 }
 
-// Returns whether all have. A node of protocol 6 does not know the request.
+// Returns whether all have. A node of protocol 6 or 7 does not know the request.
 Task<bool> Removal::read_single_copies(Addresses nodes, Replies statuses, Time until) {
   pb::Request request;
   request.mutable_read_single_copies();

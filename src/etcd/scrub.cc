@@ -103,7 +103,7 @@ class DiskScrub {
     co_return notes_.may_stop.load();
   }
 
-  // Release 0.2.0 does not know this request, and never stops.
+  // Releases up to 0.3.0 do not know this request. Of those, only 0.3.0 may stop all the same.
   static Task<bool> stays(EtcdPeer& peer) {
     if (!std::holds_alternative<RunningMember>(peer.state())) co_return false;
     const HttpAnswer answer =

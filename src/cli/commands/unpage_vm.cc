@@ -10,8 +10,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = 200ms;
-// The order is repeated when no page has come back for this long, since a daemon of 0.2.0 forgets
-// it at a restart. The command fails once that has happened so many times in a row.
+// The order is repeated when no page has come back for this long, since a daemon up to 0.3.0
+// forgets it at a restart. The command fails once that has happened so many times in a row.
 constexpr Duration kPatience = 5s;
 constexpr int kMaxOrders = 6;
 

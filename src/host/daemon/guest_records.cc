@@ -29,8 +29,8 @@ pb::VmLimits limits_in(const pb::VmSpec& vm) {
   return limits;
 }
 
-// One that 0.2.0 wrote gets its VM's id at its next update, which is at the latest that VM's
-// removal.
+// One that 0.2.0 or 0.3.0 wrote gets its VM's id at its next update, which is at the latest that
+// VM's removal.
 bool is_record_of(const pb::VmSpec& vm, const pb::GuestRecord& record) {
   return record.vm_id() == vm.id() || record.vm_id() == 0;
 }

@@ -68,7 +68,7 @@ releases:
 	tools/build-revision $(BUILD) 0.1.0
 
 # Upgrades under load, to this build from each release. The Git revision FROM takes the place of the last one.
-upgrade-test: all guest test-packages
+upgrade-test: all releases guest test-packages
 	earlier=$(if $(FROM),$$(tools/build-revision $(BUILD) $(FROM))) && TIERSWAP=$(abspath $(BUILD))/tierswap TIERSWAP_EARLIER=$$earlier \
 	  python3 -m unittest -v tests.operations.last_release_test
 
@@ -76,7 +76,7 @@ audit: all test-packages
 	TIERSWAP=$(abspath $(BUILD))/tierswap python3 -m tests.audit.run $(ONLY)
 
 # The fixed scenes, and then random faults for each of SEEDS. OPTIONS are those of tests/campaign/run.py.
-campaign: all test-packages
+campaign: all releases test-packages
 	export TIERSWAP=$(abspath $(BUILD))/tierswap; python3 -m tests.campaign.run --scenes --jobs 3; scenes=$$?; \
 	  python3 -m tests.campaign.run --seeds $(or $(SEEDS),1..6) --jobs 3 $(OPTIONS) && exit $$scenes
 

@@ -648,3 +648,5 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N2460](2460-n2460-a-machine-lists-its-boots.md) | A replaced clone with the same hardware ids takes its host back | Fixed |
 | [N2461](2461-n2461-a-move-revokes-the-former-key.md) | A moved host's former machine keeps a working key | Fixed |
 | [N2462](2462-n2462-a-successor-waits-after-an-old-etcd.md) | A moved host without a pool waits for an order after etcd has gone back | Open |
+| [N2520](2520-n2520-a-node-of-the-third-release-stops-packing.md) | A pool node of 0.3.0 keeps upgraded ones from packing | Fixed |
+| [N2521](2521-n2521-pending-limits-are-dropped-at-the-upgrade.md) | Limits that were pending are dropped at the upgrade | Fixed |

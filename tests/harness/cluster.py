@@ -9,7 +9,7 @@ from pathlib import Path
 
 from tests.harness.node import Node, copy_folder
 from tests.harness.processes import PATIENCE_S, TIERSWAP, Pid, is_running, tierswap, wait_until
-from tests.harness.scratch import discard
+from tests.harness.scratch import discard, new_folder
 
 
 class Cluster:
@@ -20,7 +20,7 @@ class Cluster:
 
     def __init__(self, folder="cluster", program=TIERSWAP, scratch=None, words=(), **options):
         self._program = program
-        self.scratch = scratch or Path(tempfile.mkdtemp(prefix=""))  # Short, so that `up` keeps the sockets in its own folder.
+        self.scratch = scratch or new_folder()
         self.dir = self.scratch / folder
         options = {"hosts": 1, "host_dram": "8MiB", "host_nvm": "32MiB", "pool_node_nvm": "128MiB", **options}
         self.options = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()] + list(words)

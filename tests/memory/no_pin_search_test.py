@@ -1,6 +1,5 @@
 """A host daemon that cannot find pins refuses new paged guests, and neither freezes running ones nor loses their stores."""
 
-import json
 import os
 import shlex
 import subprocess
@@ -32,13 +31,8 @@ class NoPinSearch(BareGuestTest):
         self.cluster.served_vms()
 
     def add_vm(self, name: str, host: int = 0) -> dict[str, str]:
-        """A command gives up on a host that is paused, so this repeats it."""
-
-        def added() -> dict[str, str]:
-            self.cluster.command("vm", "add", name, "--host", host, "--size", PAGES * PAGE, "--quota", PAGES * PAGE, check=False)
-            return dict(json.loads(self.cluster.command("vm", "show", name, "--json", check=False).stdout or "{}"))
-
-        return dict(wait_until(lambda: (vm := added()).get("memory_socket") and vm, f"VM {name}"))
+        self.cluster.add_vm(name, PAGES * PAGE, host=host)
+        return dict(self.cluster.vm(name))
 
     def attach(self) -> MemoryGuest:
         guest = MemoryGuest(self.add_vm("web")["memory_socket"], PAGES, LIMIT, is_patient=True)
@@ -144,10 +138,7 @@ class NoPinSearch(BareGuestTest):
         (scratch / "small.toml").write_text(SMALL.format(root=ROOT, duration_s=3))
 
         def bench(*flags: str) -> subprocess.CompletedProcess[str]:
-            """It gives up if a host is paused while it adds the VMs, which is before any guest attaches."""
-            while "cannot admit" in (done := run(*NO_RIGHTS, TIERSWAP, "bench", scratch / "small.toml", "--dir", scratch, *flags, check=False)).stderr:
-                self.assertIn("no answer in time", done.stderr)
-            return done
+            return run(*NO_RIGHTS, TIERSWAP, "bench", scratch / "small.toml", "--dir", scratch, *flags, check=False)
 
         refused = bench()
         self.assertNotEqual(refused.returncode, 0)

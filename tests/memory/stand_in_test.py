@@ -27,6 +27,7 @@ class StoppedNeighbour(BareGuestTest):
         self.squeeze(6)
         self.restart_host()
         self.squeeze(3)
+        wait_until(lambda: self.cluster.vm("stopped")["resident_limit_bytes"], "the daemon to page it")  # It may have been small enough already.
         self.assertIn("is stopped", self.cluster.command("vm", "unpage", "stopped", check=False).stderr)
         os.kill(self.guest.pid(), signal.SIGCONT)
         self.assertTrue(self.guest.read(8 * MIB) == self.contents)

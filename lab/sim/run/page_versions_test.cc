@@ -227,6 +227,30 @@ TEST_F(PageVersions, AnOldDiskThatNoOtherNodeCanTellOffersNoStalePage) {
   EXPECT_GT(reads.missing, 0);
 }
 
+TEST_F(PageVersions, AnOldDiskThatPassesForCurrentCostsOnlyThePagesThatItLacks) {
+  cut_host_off();
+  world.run_for(3s);
+  Image old = host.computer().disk.durable();
+  std::vector<Version> on_disk;
+  for (PageNo page = 0; page < kPages; ++page) on_disk.push_back(backend().cache.version_of(page));
+  for (PageNo page = 0, written = 0; written < kResidentPages + 8; ++page) {
+    if (location_of(page).in_pool()) continue;
+    write(page);
+    ++written;
+  }
+  world.run_for(1s);
+  const auto current = std::ranges::count_if(std::views::iota(PageNo{0}, kPages), [&](PageNo page) {
+    return memory_->is_saved(page) && memory_->noted_version(page) == on_disk[page];
+  });
+  put_disk_back(std::move(old));
+  ASSERT_FALSE(backend().space.has_lost_a_disk()) << "the copy should pass for current";
+  const Reads reads = read_absent_pages();
+  EXPECT_EQ(reads.wrong, 0) << reads.text();
+  EXPECT_GT(reads.other_versions, 0) << reads.text();
+  EXPECT_GT(current, kPages / 2);
+  EXPECT_EQ(reads.right, current) << reads.text();
+}
+
 TEST_F(PageVersions, AChangedPoolPageLeavesItsGuestWhileThePoolIsAway) {
   const PageNo page = absent_pool_pages().front();
   world.run(memory_->access(page, {}));

@@ -129,8 +129,8 @@ class Pager::Parts {
     if (limit_keeper_) bitmap = co_await find_hot_pages(loop_, frames_, count);
   }
 
-  // The pages of an earlier guest, or of an old disk, are freed before this guest stores or reads
-  // any. That may take as long as the pool is away, and it runs within its limit meanwhile.
+  // Pages that this guest has no claim to are freed before it stores or reads any. That may take as
+  // long as the pool is away, and it runs within its limit meanwhile.
   Task<> claim_pages() {
     if (memory_.noted_claim().guest == 0) memory_.note_all_versions();  // It has saved nothing.
     while (backend_.cache.has_surplus() && collector_.has_work())
@@ -143,6 +143,10 @@ class Pager::Parts {
         co_await loop_.yield();  // For its limit to be set.
         while (!has_faulted_ && frames_.vacant() >= 0) co_await stirred_.wait();
       }
+      // The disk may only lack its last swap-outs. Its versions then tell which pages are current.
+      GuestClaim uncounted = memory_.noted_claim();
+      uncounted.swap_outs = 0;
+      if (memory_.has_all_versions() && backend_.cache.accept_guest(uncounted)) break;
       co_await release_guest_pages(loop_, backend_.space);
     }
     memory_.note_claim(backend_.cache.claim());

@@ -25,7 +25,7 @@ That keeps out every new guest. Two guests that this VM has both accepted, and a
 
 ## Test
 
-`MemoryGuestsDisk.*` and `NewGuest.GetsNoPageOfAnEarlierOneWhateverItsNotesSay`, in `lab/sim/run/old_disk_test.cc`. The latter, and `AGuestThatOutlivesTheMarkerGetsNothingFromAnOldDisk`, fail without the fix.
+`MemoryGuestsDisk.*` and `NewGuest.GetsNoPageOfAnEarlierOneWhateverItsNotesSay`, in `lab/sim/run/old_disk_test.cc`. The latter, and `PageVersions.AnOldDiskThatNoOtherNodeCanTellOffersNoStalePage`, fail without the fix.
 The other two show that a guest runs on while its host reaches nobody, and keeps its pages when only the marker is lost. Seeds now lose the marker under living guests too, and object if a guest is refused without cause.
 
 ## Cost

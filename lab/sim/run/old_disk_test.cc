@@ -264,7 +264,7 @@ TEST_F(MemoryGuestsDisk, AGuestThatOutlivesTheMarkerGoesOnWithTheCurrentDisk) {
   EXPECT_EQ(guest(0).memory().noted_claim().guest, id);
 }
 
-TEST_F(MemoryGuestsDisk, AGuestThatOutlivesTheMarkerGetsNothingFromAnOldDisk) {
+TEST_F(MemoryGuestsDisk, AGuestThatOutlivesTheMarkerGetsNoStalePageFromAnOldDisk) {
   const std::shared_ptr<Memory> memory = guest(0).memory().shared_from_this();
   const uint64_t id = memory->noted_claim().guest;
   cut_host_off_from_all();
@@ -274,7 +274,7 @@ TEST_F(MemoryGuestsDisk, AGuestThatOutlivesTheMarkerGetsNothingFromAnOldDisk) {
   guest(0).behavior.activity = Activity::work;
   ASSERT_TRUE(world.run_until([&] { return memory->stopped().has_value(); }, 60s));
   EXPECT_EQ(memory->stopped()->code, Code::lost);
-  EXPECT_NE(memory->noted_claim().guest, id) << "the disk accepted it";
+  EXPECT_EQ(memory->noted_claim().guest, id) << "its current pages were freed too";
 }
 
 TEST_F(MemoryGuestsDisk, AGuestThatRestedOnAnEmptyDiskGetsEveryPageBackWithItsOwn) {
@@ -337,7 +337,7 @@ TEST_F(MemoryGuestsDisk, AGuestThatRestedOnAnEmptyDiskStillGetsNothingFromAnOldO
 
 // The first disk has counted more swap-outs than the guest has heard of, as after a crash. Nothing
 // but the guest knows of those on the second disk.
-TEST_F(MemoryGuestsDisk, AGuestThatWroteToAnotherDiskGetsNothingFromTheOneThatComesBack) {
+TEST_F(MemoryGuestsDisk, AGuestThatWroteToAnotherDiskGetsNoStalePageFromTheOneThatComesBack) {
   work_for(3s);
   guest(0).set_limits({.entitlement = 200});
   world.run_for(1s);
@@ -355,9 +355,16 @@ TEST_F(MemoryGuestsDisk, AGuestThatWroteToAnotherDiskGetsNothingFromTheOneThatCo
   world.run_for(100ms);
   ASSERT_GT(swap_outs(), 0);
   restart_without_marker(std::move(real));
-  world.run(memory.access(kPages - 1, std::nullopt));  // A resting guest would keep its claim.
-  world.run_for(3s);
-  EXPECT_NE(memory.noted_claim().guest, first.guest);
+  const std::shared_ptr<Memory> outlives_its_guest = memory.shared_from_this();
+  Scope reading;
+  reading.spawn([](Memory& saved) -> Task<> {
+    PageNo page = 0;
+    while (!saved.is_saved(page)) ++page;
+    co_await saved.access(page, std::nullopt);
+    ADD_FAILURE() << "it is given a page that only the other disk had";
+  }(memory));
+  ASSERT_TRUE(world.run_until([&] { return memory.stopped().has_value(); }, 60s));
+  EXPECT_EQ(memory.stopped()->code, Code::lost);
 }
 
 // The guest is away while its host recovers, so the copy does not name it. Later it overwrites a

@@ -1,5 +1,5 @@
 // A memory guest over a real shard, with no model in between, so that only the pager stands between
-// a wrong index and the guest. tests/planted/bugs.toml breaks recovery beneath some of these tests.
+// a wrong index and the guest.
 #include <gtest/gtest.h>
 
 #include "host/index/vm_state.h"
@@ -122,6 +122,11 @@ class PageVersions : public testing::Test, protected PagingHost {
     }
     return reads;
   }
+  void forget_versions() {
+    const std::shared_ptr<Memory> original = std::exchange(memory_, new_memory());
+    memory_->note_claim(original->noted_claim());
+    for (PageNo page = 0; page < kPages; ++page) memory_->set_saved(page, original->is_saved(page));
+  }
   void attach_twin_of(const Memory& original) {
     pager_.reset();
     memory_ = new_memory();
@@ -213,7 +218,7 @@ TEST_F(PageVersions, ARecoveryAfterAnOverwriteOffersNoStalePage) {
   EXPECT_GT(reads.right, 0);
 }
 
-// Recovery leaves the pager nothing to refuse here, unless a bug has been planted.
+// The guest has noted no version, as under release 0.1.0, so only its count can tell.
 TEST_F(PageVersions, AnOldDiskThatNoOtherNodeCanTellOffersNoStalePage) {
   cut_host_off();
   world.run_for(3s);
@@ -222,6 +227,7 @@ TEST_F(PageVersions, AnOldDiskThatNoOtherNodeCanTellOffersNoStalePage) {
     if (!location_of(page).in_pool()) write(page);
   }
   put_disk_back(std::move(old));
+  forget_versions();
   const Reads reads = read_absent_pages();
   EXPECT_EQ(reads.wrong + reads.other_versions, 0) << reads.text();
   EXPECT_GT(reads.missing, 0);
@@ -269,9 +275,7 @@ TEST_F(PageVersions, TheChangesOfAGuestThatLacksAVersionWaitForThePool) {
   const std::vector<PageNo> pages = absent_pool_pages();
   pager_.reset();
   ASSERT_TRUE(world.run(backend().space.free({pages[0], 1}, kNever)));
-  const std::shared_ptr<Memory> original = std::exchange(memory_, new_memory());
-  memory_->note_claim(original->noted_claim());
-  for (PageNo page = 0; page < kPages; ++page) memory_->set_saved(page, original->is_saved(page));
+  forget_versions();
   attach();
   cut_host_off();
   world.run_for(3s);

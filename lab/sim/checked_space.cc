@@ -256,6 +256,13 @@ bool CheckedSpace::is_zero(PageNo page) const {
   return zero;
 }
 
+Task<> CheckedSpace::choose_pages(SavedVersions saved) {
+  return vm_.memory.cache.choose_pages(
+      [saved = std::move(saved), stride = model_.stride](PageNo page) {
+        return page % stride == 0 ? saved(page / stride) : Version::none;
+      });
+}
+
 // Nothing records a memory guest's swap-outs, so an old disk may pass for current. The guest must
 // then be refused its pages, and never otherwise. Those of a guest that is gone may have vanished.
 bool CheckedSpace::accept_guest(GuestClaim noted) {

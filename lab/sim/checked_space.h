@@ -49,6 +49,7 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
   void consider_promoting(PageNo page, const PackedPage& contents) override;
   void read_here(std::span<PageCopy> copies, Callback meanwhile) override;
   void note_swap_in(PageNo page, Need need, Tier from, Duration took) override;
+  Task<> choose_pages(SavedVersions saved) override;
   bool has_surplus() const override { return vm_.memory.cache.has_surplus(); }
   bool accept_guest(GuestClaim noted) override;
   GuestClaim claim() const override { return vm_.memory.cache.claim(); }

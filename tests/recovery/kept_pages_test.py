@@ -9,7 +9,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from tests.harness.cluster import Cluster
-from tests.harness.known_bugs import known_bug
 from tests.harness.memory_guest import PAGE, MemoryGuest
 from tests.harness.nbd_client import READ, NbdClient
 from tests.harness.node import copy_folder
@@ -139,7 +138,6 @@ class KeptPages(unittest.TestCase):
         cluster.served_vms()
         self.expect_version(3, first=damaged)
 
-    @known_bug("N2221", "the intact copies are given up")
     def test_damaged_pool_copies_displace_no_local_one(self) -> None:
         cluster = self.cluster
         old = cluster.snapshot(HOST)

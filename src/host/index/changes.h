@@ -8,12 +8,15 @@
 
 namespace tierswap {
 
-inline void add_placed(pb::HostChange& change, VmId vm, PageNo page, PageEntry entry) {
-  auto& placed = *change.mutable_placed();
+inline void add_entry(pb::HostChange::Placed& placed, VmId vm, PageNo page, PageEntry entry) {
   placed.set_vm(std::to_underlying(vm));
   placed.add_pages(page);
   placed.add_versions(std::to_underlying(entry.version));
   placed.add_locations(entry.location.bits());
+}
+
+inline void add_placed(pb::HostChange& change, VmId vm, PageNo page, PageEntry entry) {
+  add_entry(*change.mutable_placed(), vm, page, entry);
 }
 
 inline void add_fallback(pb::HostChange& change, PageRef page, PageEntry former) {

@@ -2,6 +2,8 @@
 
 #include <google/protobuf/io/coded_stream.h>
 
+#include <ranges>
+
 #include "base/rare_path.h"
 #include "format/serial.h"
 #include "host/index/changes.h"
@@ -58,11 +60,16 @@ std::vector<PageEntry> Index::fallbacks_of(PageRef page) const {
   return found;
 }
 
-std::vector<PageLocation> Index::fallbacks_in(ExtentId extent) const {
+std::vector<PageLocation> Index::unplaced_in(ExtentId extent) const {
   std::vector<PageLocation> found;
   for (const auto& [page, former] : fallbacks_) {
     const PageLocation location = former.location;
     if (location.is_local() && location.extent() == extent) found.push_back(location);
+  }
+  for (const auto& [id, vm] : vms_) {
+    const auto end = vm.contenders.upper_bound(contender_key(extent, UINT32_MAX));
+    for (auto at = vm.contenders.lower_bound(contender_key(extent, 0)); at != end; ++at)
+      found.push_back(at->second.entry.location);
   }
   return found;
 }
@@ -127,7 +134,9 @@ void Index::apply(ByteView encoded) {
     segments_.add(SegmentHandle{added.handle()},
                   {decode(added.name()), added.bytes(), added.slots(), decode(added.generation())});
   }
+  if (change.has_contenders_added()) add_contenders(change.contenders_added());
   loader_ ? loader_->queue(change) : apply_pages(change);
+  if (change.has_contenders_removed()) remove_contenders(change.contenders_removed());
   apply_departures(change);
   // A replay that starts at a checkpoint may never have known the segment.
   for (const uint32_t handle : change.segments_retired()) {
@@ -172,6 +181,7 @@ void Index::remove_vm(VmId id) {
   VmState* vm = find(id);
   if (!vm) return;
   vm->table.for_each([&](PageNo page, PageEntry) { set_page(*vm, page, {}); });
+  for (const auto& [key, contender] : vm->contenders) remove_live_bytes(contender.entry.location);
   if (loader_) loader_->remove_vm(id);
   vms_.erase(id);
 }
@@ -280,6 +290,23 @@ void Index::drop_fallbacks(PageRef page) {
     remove_live_bytes(dropped.mapped().location);
 }
 
+void Index::add_contenders(const pb::HostChange::Placed& added) {
+  VmState* vm = find(VmId{added.vm()});
+  for (int i = 0; vm && i < added.pages_size(); ++i) {
+    const PageLocation location = PageLocation::from_bits(added.locations(i));
+    const Contender contender{added.pages(i), {Version{added.versions(i)}, location}};
+    if (vm->contenders.emplace(contender_key(location), contender).second) add_live_bytes(location);
+  }
+}
+
+void Index::remove_contenders(const pb::HostChange::Placed& removed) {
+  VmState* vm = find(VmId{removed.vm()});
+  for (int i = 0; vm && i < removed.pages_size(); ++i) {
+    const PageLocation location = PageLocation::from_bits(removed.locations(i));
+    if (vm->contenders.erase(contender_key(location)) > 0) remove_live_bytes(location);
+  }
+}
+
 void Index::add_live_bytes(PageLocation location) {
   if (location.is_local()) {
     const uint32_t extent = std::to_underlying(location.extent());
@@ -325,7 +352,7 @@ void Index::remove_from_counts(VmState& vm, PageEntry entry) {
 
 // A checkpoint is the index as a series of changes, called pieces. The first piece has every VM,
 // with its departing pages. Then come the segments, and then, VM by VM, the bitmaps of its freed
-// pages and its page entries, with their fallbacks.
+// pages, its page entries with their fallbacks, and its contenders.
 void Index::begin_checkpoint() { checkpoint_cursor_.reset(); }
 
 std::optional<Bytes> Index::next_checkpoint_piece() {
@@ -343,7 +370,7 @@ std::optional<Bytes> Index::next_checkpoint_piece() {
     const auto& [id, vm] = *at;
     const pb::HostChange piece =
         checkpoint_pages(vm, id == checkpoint_cursor_->vm ? *checkpoint_cursor_ : Cursor{});
-    if (!piece.has_freed() && !piece.has_placed()) continue;
+    if (!piece.has_freed() && !piece.has_placed() && !piece.has_contenders_added()) continue;
     checkpoint_cursor_ = Cursor::after(piece);
     return piece.SerializeAsString();
   }
@@ -360,6 +387,11 @@ Index::Cursor Index::Cursor::after(const pb::HostChange& piece) {
   if (piece.has_freed()) return {{}, VmId{piece.freed().vm()}, piece.freed().first() + 1, 0};
   if (piece.has_placed()) {
     return {{}, VmId{piece.placed().vm()}, UINT32_MAX, *piece.placed().pages().rbegin() + 1};
+  }
+  if (piece.has_contenders_added()) {
+    const pb::HostChange::Placed& added = piece.contenders_added();
+    const uint64_t last = contender_key(PageLocation::from_bits(*added.locations().rbegin()));
+    return {{}, VmId{added.vm()}, UINT32_MAX, UINT32_MAX, last + 1};
   }
   if (piece.has_start_state()) return {.last_segment = Serial{}};
   // Later segments are in the log as changes, and following them might never end.
@@ -415,14 +447,19 @@ pb::HostChange Index::checkpoint_pages(const VmState& vm, Cursor from) const {
     change.mutable_freed()->set_mask(mask->second.data(), mask->second.size());
     return change;
   }
-  for (PageNo page = from.page; change.placed().pages_size() < tuning::kCheckpointPieceEntries;
-       ++page) {
+  for (PageNo page = std::min(from.page, table.pages());
+       change.placed().pages_size() < tuning::kCheckpointPieceEntries; ++page) {
     page = table.first_in_use({page, table.pages() - page});
     if (page == table.pages()) break;
     if (table.has_entry(page)) add_placed(change, vm.id(), page, table.get(page));
     for (const PageEntry former : fallbacks_of({vm.id(), page}))
       add_fallback(change, {vm.id(), page}, former);
   }
+  if (change.has_placed()) return change;
+  for (const auto& [key, contender] :
+       std::ranges::subrange(vm.contenders.lower_bound(from.contender), vm.contenders.end()) |
+           std::views::take(tuning::kCheckpointPieceEntries))
+    add_entry(*change.mutable_contenders_added(), vm.id(), contender.page, contender.entry);
   return change;
 }
 
@@ -445,7 +482,9 @@ uint64_t Index::checkpoint_bytes() const {
                         fallbacks_.size() * kBytesPerFallback;
     for (const auto& [id, vm] : vms_) {
       const uint64_t entries = loader_ ? loader_->entries(id) : vm.used_pages();
-      *checkpoint_bytes_ += vm_checkpoint_bytes(vm.table.pages(), entries, vm.table.untouched());
+      *checkpoint_bytes_ += vm_checkpoint_bytes(vm.table.pages(), entries + vm.contenders.size(),
+                                                vm.table.untouched());
+      if (!vm.contenders.empty()) *checkpoint_bytes_ += kBytesPerPiece;
       if (!vm.departing.empty())
         *checkpoint_bytes_ += kBytesPerPiece + vm.departing.size() * kBytesPerDeparture;
     }

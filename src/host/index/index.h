@@ -52,8 +52,9 @@ class Index final : public Journaled {
   // has several if successive writes are in doubt, the latest first.
   const Fallbacks& fallbacks() const { return fallbacks_; }
   std::vector<PageEntry> fallbacks_of(PageRef page) const;
-  std::vector<PageLocation> fallbacks_in(ExtentId extent) const;
   bool has_fallback_in(SegmentHandle segment) const;
+  // The live records that are no page's entry, and so cannot move: fallbacks and contenders.
+  std::vector<PageLocation> unplaced_in(ExtentId extent) const;
 
   // No later catalog lists its copy.
   void cancel(Departure& departure);
@@ -95,6 +96,7 @@ class Index final : public Journaled {
     VmId vm{};
     PageNo mask = 0;
     PageNo page = 0;
+    uint64_t contender = 0;
 
     static Cursor after(const pb::HostChange& piece);
   };
@@ -118,6 +120,8 @@ class Index final : public Journaled {
   void set_page(VmState& vm, PageNo page, PageEntry entry);
   void keep_fallback(const pb::HostChange::Fallback& fallback);
   void drop_fallbacks(PageRef page);
+  void add_contenders(const pb::HostChange::Placed& added);
+  void remove_contenders(const pb::HostChange::Placed& removed);
   void add_live_bytes(PageLocation location);
   void remove_live_bytes(PageLocation location);
   void add_to_counts(VmState& vm, PageEntry entry);

@@ -91,6 +91,7 @@ struct IndexTest : testing::Test {
       const VmState& again = replayed.vms().at(id);
       EXPECT_EQ(again.local_pages, vm.local_pages);
       EXPECT_EQ(again.pool_pages, vm.pool_pages);
+      EXPECT_EQ(again.contenders, vm.contenders);
       for (PageNo page = 0; page < kPages; ++page) {
         ASSERT_EQ(again.table.get(page), vm.table.get(page));
       }
@@ -135,6 +136,33 @@ TEST_F(IndexTest, IsRebuiltFromItsChangesOrFromACheckpointThatTheyInterrupt) {
     live.begin_checkpoint();  // As after a restart.
     live.resume_checkpoint(*piece);
   }
+  expect_replay_to_agree();
+}
+
+TEST_F(IndexTest, KeepsItsContendersThroughACheckpointThatTheirSettlingInterrupts) {
+  const auto add = [](pb::HostChange::Placed& to, PageNo page) {
+    add_entry(to, VmId{1}, page,
+              {Version{page + 1}, PageLocation::local(ExtentId{page % kExtents}, page * 64, 64)});
+  };
+  for (uint64_t id = 1; id <= kVms; ++id) add_vm(id);
+  for (int i = 0; i < 1000; ++i) change_something();
+  pb::HostChange contested;
+  for (PageNo page = 0; page < kPages; ++page) add(*contested.mutable_contenders_added(), page);
+  apply(contested);
+  expect_replay_to_agree();
+
+  log.clear();
+  live.begin_checkpoint();
+  PageNo settled = 0;
+  while (const std::optional<Bytes> piece = live.next_checkpoint_piece()) {
+    log.push_back(*piece);
+    pb::HostChange change;
+    add(*change.mutable_contenders_removed(), settled++);
+    apply(change);
+    live.begin_checkpoint();
+    live.resume_checkpoint(*piece);
+  }
+  EXPECT_EQ(live.find(VmId{1})->contenders.size(), kPages - settled);
   expect_replay_to_agree();
 }
 

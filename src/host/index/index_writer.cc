@@ -40,6 +40,27 @@ void IndexWriter::set_entry(VmState& vm, PageNo page, PageEntry entry) {
     journal_.seal_at_once();
   begin_change(vm, page, entry);
   add_placed(batches_[vm.id()], vm.id(), page, entry);
+  count_update();
+}
+
+void IndexWriter::contest(VmState& vm, PageNo page, PageEntry entry) {
+  add_entry(*batches_[vm.id()].mutable_contenders_added(), vm.id(), page, vm.table.get(page));
+  set_entry(vm, page, entry);
+}
+
+// This is no change to a page: the guest had saved that version before this disk was copied.
+void IndexWriter::settle(VmState& vm, Contender& contender, bool wins) {
+  ensure(!std::exchange(contender.is_settled, true), "a contender is settled once");
+  pb::HostChange& batch = batches_[vm.id()];
+  if (wins) {
+    begin_change(vm, contender.page, contender.entry, /*may_drop=*/false);
+    add_placed(batch, vm.id(), contender.page, contender.entry);
+  }
+  add_entry(*batch.mutable_contenders_removed(), vm.id(), contender.page, contender.entry);
+  count_update();
+}
+
+void IndexWriter::count_update() {
   if (++batched_updates_ == tuning::kMaxBatchedPageUpdates) append_batches();
   journal_.append_later([this] { append_batches(); });
 }
@@ -113,14 +134,14 @@ void IndexWriter::clear(VmState& vm, PageRange pages) {
   append(change);
 }
 
-void IndexWriter::begin_change(VmState& vm, PageNo page, PageEntry to) {
+void IndexWriter::begin_change(VmState& vm, PageNo page, PageEntry to, bool may_drop) {
   ensure(!vm.table.is_busy(page), "a page has one change under way at most");
   vm.table.set_busy(page, true);
   const auto [version, from] = vm.table.get(page);
   if (to.location.is_stored() && !from.is_stored()) ++vm.incoming_pages;
   if (!from.is_stored() || is_harmless_move({version, from}, to)) return;
   Departure* departure = vm.departure_of(page);
-  if (would_drop(vm, page, from)) {
+  if (may_drop && would_drop(vm, page, from)) {
     index_.drops().add({vm.id(), page}, version);
     if (departure) departure->is_dropped = true;
   }

@@ -27,6 +27,11 @@ class IndexWriter {
 
   void set_entry(VmState& vm, PageNo page, PageEntry entry);
   void clear(VmState& vm, PageRange pages);
+  // As set_entry(), but the page's local record stays, as a contender.
+  void contest(VmState& vm, PageNo page, PageEntry entry);
+  // Removes the contender. If it wins, its page, which must not be busy, gets it as its entry. That
+  // lists no drop, since the guest has noted that version and takes no other.
+  void settle(VmState& vm, Contender& contender, bool wins);
   void set_guest(VmState& vm, VmState::Guest guest);
   void count_swap_out(VmState& vm);  // Of its memory guest.
 
@@ -72,7 +77,8 @@ class IndexWriter {
   void note_read() { journal_.note_read(); }
 
  private:
-  void begin_change(VmState& vm, PageNo page, PageEntry to);
+  void begin_change(VmState& vm, PageNo page, PageEntry to, bool may_drop = true);
+  void count_update();
   void append_batches();
 
   Journal& journal_;

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "format/common.pb.h"
+#include "host/index/contenders.h"
 #include "host/index/page_table.h"
 
 namespace tierswap {
@@ -31,9 +32,10 @@ struct Departure {
 struct VmState {
   // The memory guest that the pages belong to.
   struct Guest {
-    // Every id has this bit. After a recovery only the mark is known, or nothing if no page is
-    // left.
+    // Every guest's id has this bit.
     static constexpr uint64_t kWholeId = uint64_t{1} << 63;
+    // Stands for whichever guest will claim the pages that a recovery has found. It has no mark.
+    static constexpr uint64_t kUnclaimed = uint64_t{1} << 32;
 
     uint32_t mark() const { return static_cast<uint32_t>(id); }  // Its records carry that.
     // The counts between the disk's and the incarnation's base are those that an old disk would
@@ -59,6 +61,11 @@ struct VmState {
   VmId id() const { return VmId{spec.id()}; }
   bool is_swap_disk() const { return !spec.is_memory() && !is_becoming_memory; }
   uint64_t used_pages() const { return local_pages + pool_pages; }
+  bool has_pages() const { return used_pages() + incoming_pages > 0 || !contenders.empty(); }
+  // Whether it has been recovered, and has had no guest since.
+  bool is_unclaimed() const {
+    return table.untouched().is_lost() && (pending_guest.id & Guest::kWholeId) == 0;
+  }
   bool at_quota() const { return used_pages() + incoming_pages >= spec.quota_bytes() / kPageSize; }
   float warmth(PageNo page, Time now) {
     return ranking->warmth(table.heat_or_none(page), table.get(page).location.length(), now);
@@ -79,6 +86,7 @@ struct VmState {
   bool is_being_removed = false;
   std::optional<uint32_t> holder_user;  // See SwapSpace::holder_user().
   boost::unordered_flat_map<PageNo, Departure> departing;
+  Contenders contenders;
   bool is_becoming_memory = false;  // By a change that may still be pending.
   Guest guest;
   Guest pending_guest;  // Like `guest`, with the pending changes. The open VM sets it up.

@@ -22,6 +22,12 @@ bool may_drop(const VmState& vm, PageNo page) {
   return vm.table.is_in_guest(page) && !vm.departing.contains(page);
 }
 
+uint64_t unplaced_bytes(const Index& index, ExtentId extent) {
+  uint64_t bytes = 0;
+  for (const PageLocation location : index.unplaced_in(extent)) bytes += location.length();
+  return bytes;
+}
+
 }  // namespace
 
 struct Cleaner::Sweep {
@@ -152,7 +158,7 @@ Task<> Cleaner::check_records(Sweep& sweep) {
   const ExtentId id = sweep.victim.id;
   std::vector<MovedRecord> live = co_await live_by_headers(loop_, index_, id, sweep.image);
   if (!has_stayed_closed(sweep.victim)) co_return;
-  if (bytes_of(live) < index_.live_bytes(id)) {
+  if (bytes_of(live) + unplaced_bytes(index_, id) < index_.live_bytes(id)) {
     live = co_await live_by_tables(loop_, index_, id, sweep.image);
     if (!has_stayed_closed(sweep.victim)) co_return;
   }
@@ -166,7 +172,7 @@ Task<> Cleaner::check_records(Sweep& sweep) {
       co_await reread(record, sweep);
     }
   }
-  std::ranges::copy(index_.fallbacks_in(id), std::back_inserter(sweep.suspect));
+  std::ranges::copy(index_.unplaced_in(id), std::back_inserter(sweep.suspect));
 }
 
 // Otherwise it has been emptied since it was chosen, and may hold other records by now.
@@ -248,8 +254,7 @@ Task<bool> Cleaner::reopen(Sweep& sweep) {
     return !vm || vm->table.get(record.ref.page) != record.from;
   };
   std::erase_if(sweep.intact, is_dead);
-  uint64_t live_bytes = bytes_of(sweep.intact);
-  for (const PageLocation location : index_.fallbacks_in(id)) live_bytes += location.length();
+  uint64_t live_bytes = bytes_of(sweep.intact) + unplaced_bytes(index_, id);
   for (const auto* records : {&sweep.damaged, &sweep.rescued.records}) {
     for (const MovedRecord& record : *records) {
       if (!is_dead(record)) live_bytes += record.from.location.length();

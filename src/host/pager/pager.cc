@@ -133,6 +133,10 @@ class Pager::Parts {
   // long as the pool is away, and it runs within its limit meanwhile.
   Task<> claim_pages() {
     if (memory_.noted_claim().guest == 0) memory_.note_all_versions();  // It has saved nothing.
+    co_await backend_.cache.choose_pages([this](PageNo page) {
+      const bool is_saved = page < memory_.pages() && memory_.is_saved(page);
+      return is_saved ? memory_.noted_version(page) : Version::none;
+    });
     while (backend_.cache.has_surplus() && collector_.has_work())
       co_await loop_.sleep(tuning::kStaleCopyBatchDelay);
     while (!backend_.cache.accept_guest(memory_.noted_claim())) {

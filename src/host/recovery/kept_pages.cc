@@ -6,6 +6,7 @@
 
 #include "base/size.h"
 #include "host/index/changes.h"
+#include "host/recovery/tuning.h"
 #include "host/store/local_log.h"
 
 namespace tierswap {
@@ -18,7 +19,7 @@ void forget_old_pages(Index& index, const IndexWriter& index_writer,
   for (const pb::VmSpec& spec : vms) {
     const VmState* vm = index.find(VmId{spec.id()});
     if (!vm || !spec.is_memory() || vm->is_being_removed || vm->guest.id == 0 ||
-        vm->local_pages == 0)
+        (vm->local_pages == 0 && vm->contenders.empty()))
       continue;
     change.add_vms_kept(spec.id());
     VmState::Guest guest = vm->guest.with_missed_swap_outs(index_writer.swap_out_base());
@@ -38,6 +39,14 @@ std::set<Serial> find_known_segments(Index& index, const pb::Catalog& catalog) {
   return known;
 }
 
+std::partial_ordering order_of(Version one, Version other) {
+  const uint64_t first = std::to_underlying(one) % kHeldVersionBit;
+  const uint64_t second = std::to_underlying(other) % kHeldVersionBit;
+  const bool are_of_one_run =
+      std::max(first, second) - std::min(first, second) < tuning::kMaxVersionsPerRun;
+  return are_of_one_run ? first <=> second : std::partial_ordering::unordered;
+}
+
 void raise_quota(pb::HostChange& change, pb::VmSpec vm, uint64_t pages) {
   vm.set_quota_bytes(pages * kPageSize);
   spdlog::warn("VM {} gets a quota of {}, to hold its pages", vm.name(),
@@ -45,22 +54,23 @@ void raise_quota(pb::HostChange& change, pb::VmSpec vm, uint64_t pages) {
   *change.add_quotas_changed() = std::move(vm);
 }
 
-Task<uint64_t> lose_pages(IndexWriter& index_writer, VmState& vm,
-                          std::function<bool(PageLocation)> is_unwanted) {
-  const PageTable& table = vm.table;
-  uint64_t lost = 0;
-  for (PageNo page = 0; (page = table.first_in_use({page, table.pages() - page})) < table.pages();
-       ++page) {
-    const PageLocation place = table.get(page).location;
-    if (!place.is_stored() || table.is_busy(page) || !is_unwanted(place)) continue;
-    const bool was_disowned = std::exchange(vm.is_disowned, true);
-    index_writer.set_entry(vm, page, {.location = PageLocation::lost()});
-    vm.is_disowned = was_disowned;
-    ++lost;
-    if (index_writer.next_commit_is_full()) co_await index_writer.durable();
+Task<> settle_contenders(IndexWriter& index_writer, VmState& vm,
+                         std::function<Outcome(const Contender&)> judge) {
+  if (vm.contenders.empty()) co_return;
+  for (uint64_t next = 0, done = 1;; ++done) {
+    const auto found = vm.contenders.lower_bound(next);
+    if (found == vm.contenders.end()) break;
+    Contender& contender = found->second;
+    const bool must_wait = vm.table.is_busy(contender.page);
+    if (!must_wait) {
+      next = found->first + 1;
+      const Outcome outcome = contender.is_settled ? Outcome::stays : judge(contender);
+      if (outcome != Outcome::stays) index_writer.settle(vm, contender, outcome == Outcome::wins);
+    }
+    if (must_wait || done % tuning::kContendersPerCommit == 0 || index_writer.next_commit_is_full())
+      co_await index_writer.durable();
   }
   co_await index_writer.durable();
-  co_return lost;
 }
 
 // The extents of a busy disk are nearly all in use. So the journal makes do with half of its spare
@@ -88,20 +98,25 @@ std::set<ExtentId> KeptPages::surplus_extents(const Journal& journal, uint64_t n
 }
 
 Task<> KeptPages::give_up(std::set<ExtentId> extents) {
-  for (auto& [id, vm] : index_.vms())
-    co_await give_up(vm, [&](ExtentId extent) { return extents.contains(extent); });
+  for (auto& [id, vm] : index_.vms()) co_await give_up(vm, extents);
 }
 
-Task<> KeptPages::give_up_all(VmState& vm) {
-  return give_up(vm, [](ExtentId) { return true; });
-}
-
-Task<> KeptPages::give_up(VmState& vm, std::function<bool(ExtentId)> is_unwanted) {
-  if (vm.local_pages == 0) co_return;
-  const uint64_t given_up = co_await lose_pages(index_writer_, vm, [&](PageLocation place) {
-    return place.is_local() && is_unwanted(place.extent());
+Task<> KeptPages::give_up(VmState& vm, const std::set<ExtentId>& extents) {
+  const PageTable& table = vm.table;
+  const uint64_t before = vm.local_pages + vm.contenders.size();
+  if (before == 0) co_return;
+  co_await settle_contenders(index_writer_, vm, [&](const Contender& it) {
+    return extents.contains(it.entry.location.extent()) ? Outcome::loses : Outcome::stays;
   });
-  if (given_up > 0)
+  for (PageNo page = 0; (page = table.first_in_use({page, table.pages() - page})) < table.pages();
+       ++page) {
+    const PageLocation place = table.get(page).location;
+    if (!place.is_local() || table.is_busy(page) || !extents.contains(place.extent())) continue;
+    index_writer_.set_entry(vm, page, {.location = PageLocation::lost()});
+    if (index_writer_.next_commit_is_full()) co_await index_writer_.durable();
+  }
+  co_await index_writer_.durable();
+  if (const uint64_t given_up = before - vm.local_pages - vm.contenders.size(); given_up > 0)
     spdlog::warn("VM {} cannot keep {} of this old disk's pages", vm.spec.name(), given_up);
 }
 

@@ -1,6 +1,8 @@
 // The local pages that a recovery keeps on an old disk: OLD_DISK_KEEPS_A_GUESTS_PAGES in
 // lab/spec/ledger.md. They are those of memory guests. Any of them may be stale, but a guest takes
-// no version other than the one that it saved. Only the shard's loop may use this.
+// no version other than the one that it saved. Where the pool has another version of a page, the
+// later one stays, and both do if they have no order (host/index/contenders.h). Only the shard's
+// loop may use this.
 #pragma once
 
 #include "host/index/index_writer.h"
@@ -16,13 +18,18 @@ void forget_old_pages(Index& index, const IndexWriter& index_writer,
 // newer than another version of it in one of those.
 std::set<Serial> find_known_segments(Index& index, const pb::Catalog& catalog);
 
+// How two versions of one VM's page were issued. Each run of the daemon counts up from a random
+// point, so only those of one run have an order.
+std::partial_ordering order_of(Version one, Version other);
+
 // The registry may hold a lower quota that never came into force, and that the VM has outgrown.
 void raise_quota(pb::HostChange& change, pb::VmSpec vm, uint64_t pages);
 
-// Makes a memory VM's stored pages at those places lost, other than busy ones, and returns how
-// many. It lists no drop, so their guest must store nothing while a catalog has them.
-Task<uint64_t> lose_pages(IndexWriter& index_writer, VmState& vm,
-                          std::function<bool(PageLocation)> is_unwanted);
+// Settles each of the VM's contenders that does not stay, and returns when that is durable. `judge`
+// is asked while the contender's page is not busy.
+enum class Outcome : uint8_t { wins, loses, stays };
+Task<> settle_contenders(IndexWriter& index_writer, VmState& vm,
+                         std::function<Outcome(const Contender&)> judge);
 
 // Gives up those that the rest of the recovery leaves no place for.
 class KeptPages {
@@ -34,10 +41,9 @@ class KeptPages {
   std::set<ExtentId> surplus_extents(const Journal& journal, uint64_t nvm_bytes,
                                      uint64_t pool_pages) const;
   Task<> give_up(std::set<ExtentId> extents);
-  Task<> give_up_all(VmState& vm);
 
  private:
-  Task<> give_up(VmState& vm, std::function<bool(ExtentId)> is_unwanted);
+  Task<> give_up(VmState& vm, const std::set<ExtentId>& extents);
 
   Index& index_;
   IndexWriter& index_writer_;

@@ -7,19 +7,17 @@
 #include "base/size.h"
 #include "format/bitmap.h"
 #include "format/manifest.h"
-#include "format/plain.h"
 #include "host/index/changes.h"
 #include "host/index/tuning.h"
 #include "host/ledger/tuning.h"
 #include "host/recovery/tuning.h"
 #include "host/store/capacity.h"
+#include "host/store/last_commit.h"
 #include "host/swap/swap_space.h"
 #include "io/gather.h"
 
 namespace tierswap {
 namespace {
-
-constexpr auto kAwaitsGuestMark = "the pool, to read whose pages it has after losing its disk";
 
 uint64_t current_pages(const pb::Catalog::Segment& segment) {
   uint64_t pages = 0;
@@ -31,6 +29,11 @@ uint64_t count_current(const auto& segments) {
   uint64_t pages = 0;
   for (const pb::Catalog::Segment& segment : segments) pages += current_pages(segment);
   return pages;
+}
+
+std::span<const pb::Catalog::Segment> batch_at(std::span<const pb::Catalog::Segment> segments,
+                                               size_t first) {
+  return segments | std::views::drop(first) | std::views::take(tuning::kSummariesPerBatch);
 }
 
 std::string size_of_current(const auto& segments) {
@@ -48,27 +51,6 @@ bool has_forgotten_removals(const Inheritance& heir) {
   return Serial{epoch, count >> tuning::kManifestBitsPerCatalog} >= decode(heir.catalog.number()) &&
          std::cmp_greater_equal(std::ranges::count_if(heir.manifest.vms(), &pb::VmSpec::is_removed),
                                 tuning::kRememberedRemovals);
-}
-
-// The first from that page on, or the table's end.
-PageNo next_pool_page(const PageTable& table, PageNo page) {
-  while ((page = table.first_in_use({page, table.pages() - page})) < table.pages() &&
-         !table.get(page).location.in_pool())
-    ++page;
-  return page;
-}
-
-// If so, the pool pages are not those of a later guest than the local ones.
-bool has_stored_since_a_pool_page(const PageTable& table, const VersionOrder& order) {
-  Version last_local = Version::none;
-  table.for_each_entry([&](const PageEntry& it) {
-    if (it.location.is_local() && !order.is_later(last_local, it.version)) last_local = it.version;
-  });
-  bool has_stored = false;
-  table.for_each_entry([&](const PageEntry& it) {
-    has_stored |= it.location.in_pool() && order.is_later(last_local, it.version);
-  });
-  return has_stored;
 }
 
 // What only etcd says of a VM must be what an admission could have written, under that name.
@@ -125,7 +107,7 @@ Task<Result<std::vector<pb::VmSpec>>> find_vms(Registry registry, OwnerId owner,
 }
 
 Recovery::Recovery(Machine machine, Inheritance inheritance, PoolLinks& links,
-                   const Journal& journal, Index& index, IndexWriter& index_writer,
+                   const Journal& journal, Index& index, IndexWriter& index_writer, LocalLog& local,
                    uint64_t& corrupt_reads, StartWait& wait)
     : loop_(machine.loop),
       heir_(std::move(inheritance)),
@@ -135,6 +117,7 @@ Recovery::Recovery(Machine machine, Inheritance inheritance, PoolLinks& links,
       journal_(journal),
       index_(index),
       index_writer_(index_writer),
+      local_(local),
       reader_(machine.loop, links, index.segments(), corrupt_reads),
       wait_(wait),
       call_timeout_(tuning::kRecoveryCallTimeout) {}
@@ -168,26 +151,17 @@ Task<> Recovery::run() {
   wait_.set("etcd, to list the VMs that it has removed");
   co_await account_for_unknown_vms();
   co_await fit_quotas();
-  co_await learn_guests();
+  co_await open_claims();
 }
 
-Task<> Recovery::learn_guests() {
+// Whose the pages are is left open; see GuestClaims::accept().
+Task<> Recovery::open_claims() {
   pb::HostChange change;
   for (auto& [id, vm] : index_.vms()) {
-    VmState::Guest guest{.swap_outs = index_writer_.swap_out_base()};
-    wait_.set(kAwaitsGuestMark);
-    if (vm.spec.is_memory() && vm.pool_pages > 0) guest.id = co_await find_guest_mark(vm);
-    // Of two guests the later one stays. The pool has the earlier one's pages only if the host has
-    // run on a still older disk, which kept and demoted them.
-    if (vm.pool_pages > 0 && guest.id != vm.guest.mark()) {
-      if (has_stored_since_a_pool_page(vm.table, order_of(vm))) {
-        co_await lose_pages(index_writer_, vm, &PageLocation::in_pool);
-      } else {
-        co_await kept_.give_up_all(vm);
-      }
-    }
-    if (vm.local_pages > 0)
-      guest = {vm.guest.mark(), guest.swap_outs, vm.guest.missed_after, vm.guest.missed_up_to};
+    VmState::Guest guest =
+        vm.local_pages > 0 || !vm.contenders.empty() ? vm.guest : VmState::Guest{};
+    guest.id = vm.spec.is_memory() && vm.has_pages() ? VmState::Guest::kUnclaimed : 0;
+    guest.swap_outs = index_writer_.swap_out_base();
     for (const auto& missed : heir_.manifest.missed()) {
       if (VmId{missed.vm()} != id) continue;
       guest.missed_after = missed.after();
@@ -197,61 +171,6 @@ Task<> Recovery::learn_guests() {
   }
   index_writer_.append(change);
   co_await index_writer_.durable();
-}
-
-// A guest stores nothing until the pages of the one before it are in no catalog, so any record will
-// do. Zero if a few cannot be read, unless kept pages depend on it: a guess would then give up
-// either those or the pool's, since a later guest frees whatever passes for its predecessor's.
-Task<uint32_t> Recovery::find_guest_mark(VmState& vm) {
-  const uint64_t few = std::min<uint64_t>(tuning::kGuestMarkAttempts, vm.pool_pages);
-  for (Retry retry(loop_, tuning::kRecoveryRetry);; co_await retry.wait()) {
-    bool is_damaged = true;
-    uint64_t failures = 0;
-    for (PageNo page = 0; (page = next_pool_page(vm.table, page)) < vm.table.pages() &&
-                          !wait_.is_applied(pb::DISCARD_PAGES);
-         ++page) {
-      const Result<uint32_t> mark = co_await read_guest_mark(vm, page);
-      if (mark) co_return *mark;
-      is_damaged &= failed_with(mark, Code::lost);
-      if (++failures != few) continue;
-      if (vm.local_pages == 0) co_return 0;
-      if (has_stored_since_a_pool_page(vm.table, order_of(vm))) co_return vm.guest.mark();
-    }
-    if (!is_damaged) {
-      wait_.set(kAwaitsGuestMark);
-      continue;
-    }
-    wait_.set(fmt::format("the pool to read the damaged segments of VM {}, after losing its disk",
-                          vm.spec.name()),
-              pb::DISCARD_PAGES,
-              fmt::format("The {} of pool pages of VM {} are deleted. Its local pages stay, and "
-                          "all other pool pages come back.",
-                          format_size(vm.pool_pages * kPageSize), vm.spec.name()));
-    if (!take_order_to_discard()) continue;
-    co_await lose_pages(index_writer_, vm, &PageLocation::in_pool);
-    co_return 0;
-  }
-}
-
-Task<Result<uint32_t>> Recovery::read_guest_mark(VmState& vm, PageNo page) {
-  const auto [version, place] = vm.table.get(page);
-  uint32_t mark = 0;
-  const auto accept = [&](ByteView record, Serial) {
-    if (!vm.cipher.open(page, version, record)) return false;
-    mark = load<RecordHeader>(record).guest;
-    return true;
-  };
-  const Serial segment = index_.segments().at(place.segment()).name;
-  const Result<> read = co_await reader_.read({segment, place.offset(), place.length(), accept},
-                                              loop_.now() + call_timeout_);
-  if (read) co_return mark;
-  if (failed_with(read, Code::unreachable) && vm.local_pages > 0)
-    call_timeout_ = std::min(2 * call_timeout_, tuning::kMaxRecoveryCallTimeout);
-  co_return fail(read);
-}
-
-const VersionOrder& Recovery::order_of(const VmState& vm) {
-  return orders_.try_emplace(vm.id(), index_.start_state(), vm.id()).first->second;
 }
 
 Task<> Recovery::find_moved_pages(std::function<void()> on_undone_write) {
@@ -319,7 +238,7 @@ bool Recovery::take_order_to_discard() {
   return true;
 }
 
-// Kept pages do not count yet, since only their guest knows which are dead; see Vm::has_surplus().
+// Kept pages do not count yet, since only their guest knows which are dead; see GuestClaims.
 Task<> Recovery::fit_quotas() {
   pb::HostChange change;
   for (auto& [id, vm] : index_.vms()) {
@@ -344,16 +263,13 @@ Task<> Recovery::adopt_all(Listed segments) {
   for (Retry retry(loop_, tuning::kRecoveryRetry);; co_await retry.wait()) {
     Listed unread;
     for (size_t first = 0; first < segments.size(); first += tuning::kSummariesPerBatch) {
-      const std::span some = std::span(segments) | std::views::drop(first) |
-                             std::views::take(tuning::kSummariesPerBatch);
-      if (!has_index_) co_await make_journal_room(count_current(some));
-      std::vector<Task<bool>> batch;
-      for (const pb::Catalog::Segment& listed : some) batch.push_back(adopt(listed));
-      const std::vector<bool> adopted = co_await gather(std::move(batch));
+      const std::span some = batch_at(segments, first);
+      if (!has_index_)
+        co_await make_journal_room(count_current(some), std::span(segments).subspan(first));
+      const std::vector<bool> adopted = co_await adopt_batch(some, Pass::all);
       for (size_t i = 0; i < adopted.size(); ++i) {
         if (!adopted[i]) unread.push_back(segments[first + i]);
       }
-      co_await index_writer_.durable();
     }
     segments = std::move(unread);
     if (!segments.empty()) co_await forget_absent(segments);
@@ -374,8 +290,14 @@ Task<> Recovery::adopt_all(Listed segments) {
 
 // Only a guest knows which kept pages are current, and it cannot be asked before the host serves.
 // This order is about no pool page, so the segments are still spared.
-Task<> Recovery::make_journal_room(uint64_t pool_pages) {
-  const std::set<ExtentId> surplus = kept_.surplus_extents(journal_, nvm_bytes_, pool_pages);
+Task<> Recovery::make_journal_room(uint64_t pool_pages,
+                                   std::span<const pb::Catalog::Segment> unadopted) {
+  std::set<ExtentId> surplus = kept_.surplus_extents(journal_, nvm_bytes_, pool_pages);
+  if (!surplus.empty() && !std::exchange(has_displaced_, true)) {
+    for (size_t first = 0; first < unadopted.size(); first += tuning::kSummariesPerBatch)
+      co_await adopt_batch(batch_at(unadopted, first), Pass::displacing);
+    surplus = kept_.surplus_extents(journal_, nvm_bytes_, pool_pages);
+  }
   if (surplus.empty()) co_return;
   if (!std::exchange(may_give_up_kept_pages_, true)) {
     wait_.set(
@@ -389,7 +311,16 @@ Task<> Recovery::make_journal_room(uint64_t pool_pages) {
   co_await kept_.give_up(surplus);
 }
 
-Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
+Task<std::vector<bool>> Recovery::adopt_batch(std::span<const pb::Catalog::Segment> segments,
+                                              Pass pass) {
+  std::vector<Task<bool>> batch;
+  for (const pb::Catalog::Segment& listed : segments) batch.push_back(adopt(listed, pass));
+  std::vector<bool> adopted = co_await gather(std::move(batch));
+  co_await index_writer_.durable();
+  co_return adopted;
+}
+
+Task<Result<Summary>> Recovery::read_listed(const pb::Catalog::Segment& listed) {
   const SegmentHandle handle = index_.segments().by_name().at(decode(listed.name()));
   const auto may_exist = [this](PageRef ref) {
     const VmState* vm = index_.find(ref.vm);
@@ -412,34 +343,91 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
     };
     summary = co_await read(SummaryProof::each_slot, is_wanted);
   }
+  co_return summary;
+}
+
+Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed, Pass pass) {
+  const Result<Summary> summary = co_await read_listed(listed);
   if (!summary) co_return false;
+  std::vector<Copy> copies;
   for (const auto& [ref, entry] : summary->owners) {
-    VmState* vm = index_.find(ref.vm);
     if (!test_bit(listed.current(), entry.location.slot()) || heir_.dropped.contains(entry.version))
       continue;
     if (heir_.is_discarded && (std::to_underlying(entry.version) & kMemoryVersionBit) == 0)
       continue;
-    if (!vm) {
-      if (!removed_vms_.contains(ref.vm)) ++unknown_pages_[ref.vm];
+    if (!index_.find(ref.vm)) {
+      if (pass == Pass::all && !removed_vms_.contains(ref.vm)) ++unknown_pages_[ref.vm];
       continue;
     }
     if ((std::to_underlying(entry.version) & kHeldVersionBit) != 0) reserve_for_root(ref.vm);
-    if (vm->table.is_busy(ref.page)) continue;
-    const PageEntry own = vm->table.get(ref.page);
-    const bool has_moved = has_index_ && own.location.is_stored() && own.version == entry.version;
-    const bool undoes_write = has_index_ && !has_moved && !own.location.is_lost() &&
-                              vm->is_swap_disk() && !vm->is_being_removed && heir_.is_newest;
-    if (undoes_write) on_undone_write_();
-    const bool outdates_kept_page =
-        !has_index_ && own.location.is_local() &&
-        !order_of(*vm).is_later(own.version, entry.version) &&
-        (own.version == entry.version || !heir_.known_segments.contains(decode(listed.name())));
-    const bool is_found =
-        (own.location.is_lost() || outdates_kept_page) && (heir_.is_newest || heir_.is_discarded);
-    if (has_moved ? own != entry : undoes_write || is_found)
-      index_writer_.set_entry(*vm, ref.page, entry);
+    copies.emplace_back(ref, entry);
+  }
+  if (!has_index_ && heir_.has_living_guests)
+    co_await spare_intact_twins(decode(listed.name()), copies);
+  for (const auto& [ref, copy] : copies) {
+    VmState& vm = *index_.find(ref.vm);
+    if (vm.table.is_busy(ref.page)) continue;
+    has_index_ ? take_moved_page(vm, ref.page, copy) : take_pool_page(vm, ref.page, copy, pass);
   }
   co_return true;
+}
+
+// A kept page's *twin* is a pool copy of the same version. This removes from `copies` each twin
+// that cannot be read while its kept page can.
+Task<> Recovery::spare_intact_twins(Serial segment, std::vector<Copy>& copies) {
+  const auto kept_of = [this](PageRef ref) { return index_.find(ref.vm)->table.get(ref.page); };
+  std::map<PageRef, PageEntry> unread;
+  uint32_t begin = UINT32_MAX;
+  uint32_t end = 0;
+  for (const auto& [ref, copy] : copies) {
+    if (const PageEntry kept = kept_of(ref);
+        !kept.location.is_local() || kept.version != copy.version)
+      continue;
+    unread[ref] = copy;
+    begin = std::min(begin, copy.location.offset());
+    end = std::max(end, copy.location.offset() + copy.location.length());
+  }
+  if (unread.empty()) co_return;
+  const auto accept = [&](ByteView records, Serial) {
+    std::erase_if(unread, [&](const auto& twin) {
+      const auto& [ref, copy] = twin;
+      const ByteView record =
+          records.substr(copy.location.offset() - begin, copy.location.length());
+      return index_.find(ref.vm)->cipher.open(ref.page, copy.version, record).has_value();
+    });
+    return unread.empty();
+  };
+  std::ignore = co_await reader_.read({segment, begin, end - begin, accept},
+                                      loop_.now() + tuning::kMaxRecoveryCallTimeout);
+  std::set<PageRef> intact;
+  for (const auto& [ref, copy] : unread) {
+    if (co_await reads_right(index_, local_, ref, kept_of(ref))) intact.insert(ref);
+  }
+  std::erase_if(copies, [&](const Copy& copy) { return intact.contains(copy.first); });
+}
+
+void Recovery::take_moved_page(VmState& vm, PageNo page, PageEntry copy) {
+  const PageEntry own = vm.table.get(page);
+  if (own.location.is_lost()) return take_pool_page(vm, page, copy, Pass::all);
+  if (own.version != copy.version) {
+    if (!vm.is_swap_disk() || vm.is_being_removed || !heir_.is_newest) return;
+    on_undone_write_();
+  }
+  if (own != copy) index_writer_.set_entry(vm, page, copy);
+}
+
+// OLD_DISK_KEEPS_A_GUESTS_PAGES. A guest has given up a version by the time that it saves the next.
+void Recovery::take_pool_page(VmState& vm, PageNo page, PageEntry copy, Pass pass) {
+  if (!heir_.is_newest && !heir_.is_discarded) return;
+  const PageEntry own = vm.table.get(page);
+  if (own.location.is_local()) {
+    const std::partial_ordering order = order_of(own.version, copy.version);
+    if (std::is_lteq(order)) index_writer_.set_entry(vm, page, copy);
+    if (order == std::partial_ordering::unordered && pass == Pass::all)
+      index_writer_.contest(vm, page, copy);
+  } else if (own.location.is_lost() && pass == Pass::all) {
+    index_writer_.set_entry(vm, page, copy);
+  }
 }
 
 // A catalog from before the segment's first refill has no tag, and its own slots need none.

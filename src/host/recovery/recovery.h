@@ -9,7 +9,7 @@
 #include "host/pool_client/summary.h"
 #include "host/recovery/kept_pages.h"
 #include "host/recovery/start_wait.h"
-#include "host/recovery/version_order.h"
+#include "host/store/local_log.h"
 
 namespace tierswap {
 
@@ -37,7 +37,8 @@ std::string size_of_pages(const pb::Catalog& catalog);
 class Recovery {
  public:
   Recovery(Machine machine, Inheritance inheritance, PoolLinks& links, const Journal& journal,
-           Index& index, IndexWriter& index_writer, uint64_t& corrupt_reads, StartWait& wait);
+           Index& index, IndexWriter& index_writer, LocalLog& local, uint64_t& corrupt_reads,
+           StartWait& wait);
 
   // It follows forget_old_pages(). What is adopted may be served only after it has been published.
   Task<> run();
@@ -51,22 +52,27 @@ class Recovery {
 
  private:
   using Listed = std::vector<pb::Catalog::Segment>;
+  using Copy = std::pair<PageRef, PageEntry>;
+  // The first takes only the copies that displace a kept page, and so makes room.
+  enum class Pass : uint8_t { displacing, all };
 
   Task<pb::Reply> ask(Link link, pb::Request request);
   Task<> add_segments(const pb::Catalog& catalog, pb::HostChange change);
   Task<> adopt_all(Listed segments);
-  Task<> make_journal_room(uint64_t pool_pages);
-  Task<bool> adopt(const pb::Catalog::Segment& listed);
+  Task<> make_journal_room(uint64_t pool_pages, std::span<const pb::Catalog::Segment> unadopted);
+  Task<std::vector<bool>> adopt_batch(std::span<const pb::Catalog::Segment> segments, Pass pass);
+  Task<bool> adopt(const pb::Catalog::Segment& listed, Pass pass);
+  Task<Result<Summary>> read_listed(const pb::Catalog::Segment& listed);
+  Task<> spare_intact_twins(Serial segment, std::vector<Copy>& copies);
+  void take_moved_page(VmState& vm, PageNo page, PageEntry copy);
+  void take_pool_page(VmState& vm, PageNo page, PageEntry copy, Pass pass);
   bool has_listed_slots(const Summary& summary, const pb::Catalog::Segment& listed) const;
   void reserve_for_root(VmId vm);
   Task<> forget_absent(Listed& segments);
   Task<> account_for_unknown_vms();
   bool take_order_to_discard();
   Task<> fit_quotas();
-  Task<> learn_guests();
-  Task<uint32_t> find_guest_mark(VmState& vm);
-  Task<Result<uint32_t>> read_guest_mark(VmState& vm, PageNo page);
-  const VersionOrder& order_of(const VmState& vm);
+  Task<> open_claims();
 
   Loop& loop_;
   const Inheritance heir_;
@@ -76,6 +82,7 @@ class Recovery {
   const Journal& journal_;
   Index& index_;
   IndexWriter& index_writer_;
+  LocalLog& local_;
   KeptPages kept_{index_, index_writer_};
   PoolReader reader_;
   StartWait& wait_;
@@ -84,7 +91,7 @@ class Recovery {
   bool may_give_up_kept_pages_ = !heir_.has_living_guests;
   std::function<void()> on_undone_write_;
   bool has_index_ = false;  // In find_moved_pages().
-  std::map<VmId, VersionOrder> orders_;
+  bool has_displaced_ = false;
   std::set<VmId> reserved_vms_;
   std::set<VmId> removed_vms_;              // Although the registry lists them.
   std::map<VmId, uint64_t> unknown_pages_;  // Current ones, of VMs that the registry does not list.

@@ -14,15 +14,13 @@ constexpr Duration kRecoveryCallTimeout = 2s;
 constexpr Duration kMaxRecoveryCallTimeout = 32s;
 // Enough reads in flight to keep the pool's nodes busy, and few enough to bound each commit.
 constexpr size_t kSummariesPerBatch = 16;
-// Each of these reads may take a whole timeout, and all guests wait meanwhile.
-constexpr int kGuestMarkAttempts = 4;
 // So many take some 100 KiB of a commit.
 constexpr int kRecoveredSegmentsPerCommit = 4096;
+// Settling so many takes the loop about a millisecond.
+constexpr uint64_t kContendersPerCommit = 4096;
 // A busy VM takes years to swap out so many pages. Two runs begin this close once in 60 million
 // times.
 constexpr uint64_t kMaxVersionsPerRun = uint64_t{1} << 36;
-// A disk can order the versions of so many runs that changed anything. Each takes 8 bytes.
-constexpr int kOrderedRuns = 64;
 
 // How long a restart waits for etcd and the pool to object, once the rollback marker has confirmed
 // that the disk is current. It adds to a restart while they are unreachable.

@@ -134,7 +134,6 @@ Task<> Shard::Parts::begin_epoch(const StartPlan& plan) {
   }
   start_state.set_may_have_moved((earlier.may_have_moved() && index_writer.is_unchanged()) ||
                                  verdict.outlasts_lease);
-  add_version_seed(earlier, index_writer.is_unchanged(), machine.loop.random(), start_state);
   pb::HostChange change;
   if (verdict.action == Action::resume) {
     start_state.set_first_epoch(
@@ -203,7 +202,7 @@ Task<> Shard::Parts::finish_start() {
 Task<bool> Shard::Parts::take_over_pages(const StartPlan& plan) {
   const Action action = plan.verdict.action;
   if (action != Action::recover && action != Action::catch_up) co_return false;
-  Recovery recovery(machine, plan.inheritance, *links, journal, index, index_writer,
+  Recovery recovery(machine, plan.inheritance, *links, journal, index, index_writer, local,
                     stats.corrupt_reads, wait);
   if (action == Action::recover) {
     co_await recovery.run();
@@ -311,9 +310,8 @@ Task<std::string> Shard::Parts::record_again(uint64_t restore) {
 }
 
 std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
-  auto vm =
-      std::make_unique<Vm>(machine.loop, state, version_base(start_state, state.id()), index_writer,
-                           dram, *reader, *writer, *promoter, *releaser, throttle, stats.swaps);
+  auto vm = std::make_unique<Vm>(machine.loop, state, index_writer, dram, *reader, *writer,
+                                 *promoter, *releaser, throttle, stats.swaps);
   callbacks.on_open(vm->backends(*policy, budget, eviction_window, lease));
   return vm;
 }

@@ -11,9 +11,11 @@
 
 namespace tierswap {
 
-Vm::Vm(Loop& loop, VmState& state, uint64_t version_base, IndexWriter& index_writer, DramTier& dram,
-       PageReader& reader, PageWriter& writer, Promoter& promoter, Releaser& releaser,
-       SwapThrottle& throttle, SwapStats& stats)
+// Versions count on from a random point, so none is issued twice even if the disk has gone back in
+// time. No count reaches the two flags.
+Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
+       PageWriter& writer, Promoter& promoter, Releaser& releaser, SwapThrottle& throttle,
+       SwapStats& stats)
     : loop_(loop),
       state_(state),
       index_writer_(index_writer),
@@ -24,11 +26,9 @@ Vm::Vm(Loop& loop, VmState& state, uint64_t version_base, IndexWriter& index_wri
       releaser_(releaser),
       account_(throttle, state.spec),
       stats_(stats),
-      last_version_(version_base) {
+      last_version_(loop.random() % (kHeldVersionBit - (uint64_t{1} << 56))) {
   if (state.spec.is_memory()) last_version_ |= kMemoryVersionBit;
   if (holder_user_) last_version_ |= kHeldVersionBit;
-  state.pending_guest = state.guest;
-  state.guest_mark = state.guest.mark();
 }
 
 VmBackends Vm::backends(Policy& policy, MemoryBudget& budget, EvictionWindow& window,
@@ -39,7 +39,7 @@ VmBackends Vm::backends(Policy& policy, MemoryBudget& budget, EvictionWindow& wi
 }
 
 Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
-  while (awaits_guest_) co_await guest_accepted_.wait();
+  while (claims_.is_awaited()) co_await claims_.accepted();
   // A change whose client has hung up may still be committing. A write of part of the page comes
   // after it, and would undo it if it kept the rest as it was before.
   while (need == Need::write && !spec().is_memory() && state_.table.is_busy(page)) {
@@ -68,7 +68,7 @@ Task<Result<FetchedPage>> Vm::fetch_recorded(PageNo page, Need need) {
 // A change is listed before it is applied. So if it is not listed afterwards, it is recorded.
 // One that was listed beforehand may have been applied just after the page was located.
 PageCopy Vm::locate(PageNo page) {
-  if (awaits_guest_) return {.page = page};
+  if (claims_.is_awaited()) return {.page = page};
   auto [copy, may_serve] =
       read_between_changes([&] { return writer_.unrecorded().contains(state_.id(), page); },
                            [&] { return reader_.locate(state_, page); });
@@ -160,7 +160,6 @@ SealedPage Vm::seal(PageNo page, PackedPage contents, uint32_t salt) {
 // copies have been freed, or its swap-cache copies dropped, and is refused only if that lasts.
 Task<Result<size_t>> Vm::swap_out(std::span<const SealedPage> pages, Time deadline) {
   const Time start = loop_.now();
-  while (later_guest_) co_await guest_accepted_.wait();
   Result<size_t> stored;
   for (Retry retry(loop_, tuning::kQuotaRetry);;) {
     stored = co_await writer_.store(state_, pages, deadline);
@@ -223,12 +222,9 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
   const auto renewed_deadline = [&] {
     return deadline == kNever ? kNever : deadline + (loop_.now() - began);
   };
-  // A refused guest must not wait for a third witness or etcd. A recovery may then find these pages
-  // again, so they first pass to a guest that does not exist. Their own could otherwise return and
-  // change one.
-  if (has_refused_guest_ && spec().is_memory() && writer_.lacks_third_record() &&
-      !std::exchange(state_.is_disowned, true))
-    make_next_guest();
+  claims_.before_free();
+  if (pages.count == state_.table.pages())
+    co_await choose_pages([](PageNo) { return Version::none; });
   if (spec().is_memory() && !writer_.can_change_pool_pages(state_))
     co_await free_local_pages(pages, deadline);
   bool submitted_any = false;
@@ -260,7 +256,7 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
   // That includes an earlier free, for which a page was skipped.
   if (state_.is_swap_disk()) co_await writer_.unrecorded().await_recorded(state_.id(), pages);
   if (state_.is_swap_disk()) co_await releaser_.catch_up();
-  // The next guest needs this; see accept_guest().
+  // The next guest needs this; see GuestClaims::accept().
   if (!state_.guest_checks_versions && !has_pages())
     co_return co_await writer_.await_unlisted(state_.id(), renewed_deadline());
   co_return {};
@@ -351,96 +347,13 @@ void Vm::record_holder_user(std::optional<uint32_t> user) {
   index_writer_.append(change);
 }
 
-// A recovery has proved its pages current, and has learnt from one of them whose they are. The
-// count keeps out a guest that has swapped out since the recovery, on a later state of this disk or
-// on another, and one whose swap-outs the lost disk had missed.
-//
-// A new guest also waits until the pool's catalog lists no dead page of the last one. A recovery
-// would otherwise give the VM back to that guest.
-bool Vm::accept_guest(GuestClaim noted) {
-  if (later_guest_)
-    return noted.guest == later_guest_->guest && noted.signature == later_guest_->signature;
-  const VmState::Guest known = state_.pending_guest;
-  const uint64_t signature = state_.cipher.sign_guest(noted.guest);
-  const bool is_signed =
-      noted.guest != 0 && (noted.signature == signature || noted.signature == ~signature);
-  const bool has_mark = known.id == 0 || known.id == VmState::Guest{noted.guest}.mark();
-  const bool was_missed =
-      noted.swap_outs > known.missed_after && noted.swap_outs <= known.missed_up_to;
-  const bool fits_recovery = is_signed && !was_missed && state_.table.untouched().is_lost() &&
-                             noted.swap_outs <= known.swap_outs;
-  if (fits_recovery && !has_mark && known.id == known.mark() && state_.local_pages > 0) {
-    later_guest_ = {noted.guest, ~signature, noted.swap_outs};
-    state_.guest_mark = VmState::Guest{noted.guest}.mark();
-    detaching_.spawn(pass_to_later_guest());
-    return true;
-  }
-  if (fits_recovery && has_mark) {
-    index_writer_.set_guest(state_, {noted.guest, noted.swap_outs});
-  } else if (!is_signed || noted.guest != known.id || noted.swap_outs > known.swap_outs) {
-    // One that has swapped out is refused once even by an empty VM, or it would lose its claim.
-    const bool has_claim = is_signed && noted.swap_outs > 0 && !has_refused_guest_;
-    has_refused_guest_ = has_claim || has_pages() || writer_.has_listed_pages(state_.id());
-    awaits_guest_ = has_refused_guest_;
-    if (has_refused_guest_) return false;
-    make_next_guest();
-  }
-  state_.guest_mark = state_.pending_guest.mark();
-  state_.is_disowned = false;
-  charge_surplus();
-  awaits_guest_ = has_refused_guest_ = false;
-  guest_accepted_.notify();
-  // Inverted, so that release 0.1.0 refuses it: that would recover dead pages, and check no
-  // version.
-  guest_signature_ = ~state_.cipher.sign_guest(state_.pending_guest.id);
-  accepted_swap_outs_ = state_.pending_guest.id == noted.guest ? noted.swap_outs : 0;
-  return true;
-}
-
-uint64_t Vm::surplus_pages() const {
-  const uint64_t used = state_.used_pages();
-  return may_have_surplus_ ? used - std::min(used, spec().quota_bytes() / kPageSize) : 0;
-}
-
-// The guest needs what is left. It has freed the rest.
-void Vm::charge_surplus() {
-  if (has_surplus()) {
-    pb::HostChange change;
-    raise_quota(change, state_.spec, state_.used_pages());
-    state_.spec.set_quota_bytes(state_.used_pages() * kPageSize);
-    index_writer_.append(change);
-  }
-  may_have_surplus_ = false;
-}
-
-// A recovery on an old disk has kept the pages of an earlier guest. The present one keeps its
-// claim, since its own disk may come back, but reads and stores nothing until those pages are gone.
-// They become lost and not zeros, since it may have saved its own in their place.
-Task<> Vm::pass_to_later_guest() {
-  co_await loop_.yield();
-  while (writer_.has_listed_pages(state_.id()) || has_pages()) {
-    co_await lose_pages(index_writer_, state_, &PageLocation::is_stored);
-    std::ignore = co_await writer_.await_unlisted(state_.id(), kNever);
-  }
-  index_writer_.set_guest(state_, {.swap_outs = state_.pending_guest.swap_outs});
-  accept_guest(std::exchange(later_guest_, std::nullopt).value_or(GuestClaim{}));
-}
-
-// Marks count up, so that a hypervisor cannot collect claims until one matches its successor's. As
-// versions do, they start at a random point in each run: another copy of this disk may have gone on
-// from the same mark.
-void Vm::make_next_guest() {
-  const bool counts_on = std::exchange(has_made_a_guest_, true);
-  const uint64_t random = loop_.random();
-  const uint32_t mark = (counts_on ? state_.pending_guest.mark() + 2 : random) | 1;
-  index_writer_.set_guest(state_, {.id = VmState::Guest::kWholeId | random >> 32 << 32 | mark});
-}
-
-GuestClaim Vm::claim() const {
-  if (later_guest_) return *later_guest_;
-  const uint64_t guest = state_.pending_guest.id;
-  return {guest, guest_signature_,
-          state_.guest.id == guest ? state_.guest.swap_outs : accepted_swap_outs_};
+Task<> Vm::choose_pages(SavedVersions saved) {
+  return settle_contenders(
+      index_writer_, state_, [this, saved = std::move(saved)](const Contender& it) {
+        const Version noted = saved(it.page);
+        return noted == it.entry.version && noted != version_of(it.page) ? Outcome::wins
+                                                                         : Outcome::loses;
+      });
 }
 
 void Vm::note_resident(PageNo page, Need need) {
@@ -458,11 +371,12 @@ void Vm::note_resident(PageNo page, Need need) {
 
 void Vm::note_detached() {
   state_.guest_checks_versions = false;
-  has_refused_guest_ = false;
+  claims_.note_detached();
   if (!std::exchange(is_detaching_, true)) detaching_.spawn(unmark_resident_pages());
 }
 
 Task<> Vm::await_detached() {
+  claims_.note_attached();
   while (is_detaching_) co_await detached_.wait();
 }
 

@@ -7,6 +7,7 @@
 
 #include "host/mover/promoter.h"
 #include "host/mover/releaser.h"
+#include "host/shard/guest_claims.h"
 #include "host/shard/shard_stats.h"
 #include "host/store/page_reader.h"
 #include "host/swap/backend.h"
@@ -16,13 +17,13 @@ namespace tierswap {
 
 class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCache, Backpressure {
  public:
-  Vm(Loop& loop, VmState& state, uint64_t version_base, IndexWriter& index_writer, DramTier& dram,
-     PageReader& reader, PageWriter& writer, Promoter& promoter, Releaser& releaser,
-     SwapThrottle& throttle, SwapStats& stats);
+  Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
+     PageWriter& writer, Promoter& promoter, Releaser& releaser, SwapThrottle& throttle,
+     SwapStats& stats);
   ~Vm() override { stats_.wait_of_former_vms += waited_; }
 
   const pb::VmSpec& spec() const override { return state_.spec; }
-  uint64_t used_pages() const override { return state_.used_pages() - surplus_pages(); }
+  uint64_t used_pages() const override { return state_.used_pages() - claims_.surplus_pages(); }
 
   Task<Result<SwappedIn>> swap_in(PageNo page, Need need) override;
   Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) override;
@@ -46,7 +47,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   bool is_in_pool(PageNo page) const override {
     return location_of(page).in_pool() || state_.departing.contains(page);
   }
-  bool has_pages() const override { return state_.used_pages() + state_.incoming_pages > 0; }
+  bool has_pages() const override { return state_.has_pages(); }
   bool is_stored(PageNo page) const override { return location_of(page).is_stored(); }
   bool has_lost_a_disk() const override { return state_.table.untouched().is_lost(); }
   bool is_zero(PageNo page) const override;
@@ -59,9 +60,10 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   void recall_as_memory() override;
   std::optional<uint32_t> holder_user() const override { return holder_user_; }
   void record_holder_user(std::optional<uint32_t> user) override;
-  bool has_surplus() const override { return surplus_pages() > 0; }
-  bool accept_guest(GuestClaim noted) override;
-  GuestClaim claim() const override;
+  Task<> choose_pages(SavedVersions saved) override;
+  bool has_surplus() const override { return claims_.surplus_pages() > 0; }
+  bool accept_guest(GuestClaim noted) override { return claims_.accept(noted); }
+  GuestClaim claim() const override { return claims_.claim(); }
   void note_guest_checks_versions() override { state_.guest_checks_versions = true; }
   void note_resident(PageNo page, Need need) override;
   void note_evicting(PageNo page) override { index_writer_.set_in_guest(state_, page, false); }
@@ -92,10 +94,6 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   void note_read(PageNo page, Tier from, const PackedPage& contents);
   void note_swap_out(PageNo page, const PackedPage& contents, Change change);
   Task<> free_local_pages(PageRange pages, Time deadline);
-  uint64_t surplus_pages() const;
-  void charge_surplus();
-  void make_next_guest();
-  Task<> pass_to_later_guest();
   Task<> fetch_into_dram(PageNo page);
   Task<> drop_unwanted_copies();
   void note_wait_for_read(Tier from, Duration took);
@@ -116,19 +114,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   SwapStats& stats_;
   std::atomic<uint64_t> last_version_;
   std::optional<uint32_t> holder_user_ = state_.holder_user;  // Including what is not committed.
-  bool has_made_a_guest_ = false;
-  uint64_t guest_signature_ = 0;
-  uint64_t accepted_swap_outs_ = 0;  // What the guest had noted, which no claim may take from it.
-  bool has_refused_guest_ = false;
-  // Only a recovery leaves a VM so.
-  bool may_have_surplus_ = state_.spec.is_memory() && has_lost_a_disk() &&
-                           state_.used_pages() * kPageSize > state_.spec.quota_bytes();
-  // Only a memory guest's claim shows that the disk has all of its swap-outs. A reboot takes that
-  // claim, and a damaged last commit then passes for torn. So a former guest's pages are not
-  // read until one is accepted.
-  std::optional<GuestClaim> later_guest_;  // See pass_to_later_guest().
-  std::atomic<bool> awaits_guest_ = state_.spec.is_memory() && state_.guest.id != 0;
-  Signal guest_accepted_{loop_};
+  GuestClaims claims_{loop_, state_, index_writer_, writer_};
   uint32_t pool_reads_ = 0;
   Signal pool_read_ended_{loop_};
   Time pool_awaited_since_;  // While there are pool reads: since when none has ended.

@@ -10,6 +10,13 @@
 namespace tierswap {
 namespace {
 
+// The pool keeps a segment for as long as the index has it.
+bool is_still_there(Index& index, PageEntry former) {
+  return !former.location.in_pool() || index.segments().contains(former.location.segment());
+}
+
+}  // namespace
+
 Task<bool> reads_right(Index& index, LocalLog& local, PageRef page, PageEntry entry) {
   for (int attempt = 0; attempt < tuning::kCorruptRecordAttempts; ++attempt) {
     const Result<Bytes> bytes = co_await local.read_again(entry.location);
@@ -18,13 +25,6 @@ Task<bool> reads_right(Index& index, LocalLog& local, PageRef page, PageEntry en
   }
   co_return false;
 }
-
-// The pool keeps a segment for as long as the index has it.
-bool is_still_there(Index& index, PageEntry former) {
-  return !former.location.in_pool() || index.segments().contains(former.location.segment());
-}
-
-}  // namespace
 
 Task<Result<std::set<ExtentId>>> keep_former_records(Machine machine, Index& index,
                                                      IndexWriter& index_writer, LocalLog& local) {

@@ -12,6 +12,9 @@
 
 namespace tierswap {
 
+// Whether the device has a good record for that local entry. It tries a few times.
+Task<bool> reads_right(Index& index, LocalLog& local, PageRef page, PageEntry entry);
+
 // Adds those returns and fallbacks to the next commit, and returns the extents that they keep in
 // use. Call it after the replay, before any extent is claimed: a former record's place is not
 // reused until another commit has followed.

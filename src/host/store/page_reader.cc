@@ -7,12 +7,13 @@
 namespace tierswap {
 namespace {
 
-// A recovery that could read none of a VM's records has taken a memory guest at its word.
-std::optional<PackedPage> open_own(const VmState& vm, PageNo page, Version version,
-                                   ByteView record) {
+// A recovery may have found the records of several guests, and any of those may have claimed them.
+Result<PackedPage> open_own(const VmState& vm, PageNo page, Version version, ByteView record) {
   std::optional<PackedPage> contents = vm.cipher.open(page, version, record);
-  if (contents && load<RecordHeader>(record).guest != vm.guest_mark) return {};
-  return contents;
+  if (!contents) return fail(Code::corrupt);
+  if (load<RecordHeader>(record).guest != vm.guest_mark)
+    return fail(Code::lost, "the copy that is left is another guest's");
+  return std::move(*contents);
 }
 
 std::vector<NvmRead> local_reads_for(std::span<const PageCopy> copies) {
@@ -26,8 +27,9 @@ std::vector<NvmRead> local_reads_for(std::span<const PageCopy> copies) {
 void open_all(const VmState& vm, std::span<PageCopy> copies, std::span<const NvmRead> reads) {
   for (auto read = reads.begin(); PageCopy & copy : copies) {
     if (copy.length == 0 && copy.record.empty()) continue;
-    copy.contents =
+    Result<PackedPage> contents =
         open_own(vm, copy.page, copy.version, copy.length > 0 ? read++->data : copy.record);
+    copy.contents = contents ? std::optional(std::move(*contents)) : std::nullopt;
     if (!copy.contents) rare_path<"host: a direct read fails">();
   }
 }
@@ -60,10 +62,10 @@ Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEn
   for (Retry retry(loop_, tuning::kUnreadableRecordRetry);; co_await retry.wait()) {
     const auto record = co_await (retry.attempts() == 1 ? local_.read(entry.location)
                                                         : local_.read_again(entry.location));
-    auto contents = record ? open_own(vm, page, entry.version, *record) : std::nullopt;
-    if (contents) {
+    auto contents = record ? open_own(vm, page, entry.version, *record) : fail(Code::corrupt);
+    if (!failed_with(contents, Code::corrupt)) {
       forget_failures(ref);
-      co_return std::move(*contents);
+      co_return contents;
     }
     if (vm.table.get(page) != entry) co_return fail(Code::not_found);  // The extent was reused.
     if (retry.attempts() == 1) ++corrupt_reads_;
@@ -79,10 +81,10 @@ Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEn
 
 Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEntry entry,
                                                Purpose purpose) {
-  std::optional<PackedPage> contents;
+  Result<PackedPage> contents;
   const auto accept = [&](ByteView record, Serial) {
     contents = open_own(vm, page, entry.version, record);
-    return contents.has_value();
+    return !failed_with(contents, Code::corrupt);
   };
   const auto is_live = [&] { return vm.table.get(page) == entry; };
   const PageRef ref{vm.id(), page};
@@ -105,9 +107,9 @@ Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEnt
        .earlier = failures.in_pool,
        .on_bad_copy = std::ref(on_bad_copy)},
       loop_.now() + (is_check ? tuning::kPoolCopyCheckTimeout : tuning::kPoolPageReadTimeout));
-  if (!read || !contents) co_return fail(read);
+  if (!read) co_return fail(read);
   forget_failures(ref);
-  co_return std::move(*contents);
+  co_return contents;
 }
 
 // The page may be moved, overwritten or freed during the read. A record that authenticates is the

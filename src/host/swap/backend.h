@@ -71,13 +71,17 @@ class SwapCache {
  public:
   virtual ~SwapCache() = default;
 
+  // A recovery on an old disk may have kept several versions of a page. This keeps the one that the
+  // guest has saved, as its notes say, or else the pool's. Call it before accept_guest().
+  using SavedVersions = std::function<Version(PageNo)>;
+  virtual Task<> choose_pages(SavedVersions /*saved*/) { co_return; }
   // Whether a recovery has kept more pages from an old disk than the VM's present quota. At least
   // so many are dead, and they are not charged, but only the guest knows which. So it frees those
   // before it is accepted. Until then nothing is read or added.
   virtual bool has_surplus() const = 0;
   // A guest's swap-outs are not recorded off this machine, and it can write what it likes in its
   // notes. So before anything is read or stored for it, its claim must show that the stored pages
-  // are its own, and that the disk has every swap-out which it has seen acknowledged. If not, it
+  // may be its own, and that the disk has every swap-out which it counts. If not, it
   // gets a new claim, but only once the VM has no page left. Returns whether it now has one.
   // After a refusal, or a start with a former guest's pages, swap-ins wait until one is accepted.
   virtual bool accept_guest(GuestClaim noted) = 0;
@@ -93,7 +97,8 @@ class SwapCache {
   virtual void note_evicting(PageNo page) = 0;
   // Begins to do as note_evicting() for every page, when the guest detaches.
   virtual void note_detached() = 0;
-  // Returns once that is done. Until then, nothing may be swapped out or noted as resident.
+  // A new pager calls this first. It returns once that is done. Until then, nothing may be swapped
+  // out or noted as resident.
   virtual Task<> await_detached() = 0;
   // The version of the page's stored copy, if it has one.
   virtual Version version_of(PageNo page) const = 0;

@@ -119,7 +119,10 @@ void CheckedSpace::judge_loss(PageNo page, const Error& error) {
   if (error.code != Code::lost && error.code != code_for_damage())
     violation("{} cannot be read: {}", name_of(page), error.message);
   rare_path<"sim: a page is lost">();
-  if (!is_destroyed(page))
+  // An old disk may have an earlier guest's record in the place of a lost one.
+  const bool is_replaced =
+      error.message.contains("another guest's") && model_.pages[page].may_be_forgotten();
+  if (!is_destroyed(page) && !is_replaced)
     violation("lost data: {} had a surviving copy: {}", name_of(page), error.message);
 }
 

@@ -89,6 +89,15 @@ class KeptPages(unittest.TestCase):
         self.assertIsNone(self.guest.stopped)
         self.assertTrue(found == [contents(page, version) for page in pages], "a page reads wrong")
 
+    def expect_to_serve_without_an_order(self) -> None:
+        def serves() -> bool:
+            status = self.cluster.status()
+            self.assertNotIn("discard-pages", str(status["problems"]))
+            return bool(status["vms"])
+
+        wait_until(serves, "the recovery to end")
+        self.cluster.served_vms()
+
     def test_a_recovery_that_begins_again_keeps_the_current_pool_pages(self) -> None:
         cluster = self.cluster
         self.push_to_the_pool()
@@ -148,6 +157,7 @@ class KeptPages(unittest.TestCase):
         cluster.restart(HOST)
         cluster.served_vms()
         self.assertEqual(cluster.vm("web")["local_bytes"], CHANGED * PAGE, "the intact copies are given up")
+        self.expect_version(2)
 
     def test_damage_to_the_first_later_pool_pages_needs_no_order(self) -> None:
         cluster, damaged = self.cluster, CHANGED - 1
@@ -161,30 +171,19 @@ class KeptPages(unittest.TestCase):
         self.damage_pool_copies(records)
         cluster.roll_back(HOST, self.old)
         cluster.restart(HOST)
-
-        def serves() -> bool:
-            status = cluster.status()
-            self.assertNotIn("discard-pages", str(status["problems"]))
-            return bool(status["vms"])
-
-        wait_until(serves, "the recovery to end")
+        self.expect_to_serve_without_an_order()
         self.expect_version(3, first=damaged)
 
-    def test_later_pool_pages_that_are_all_damaged_need_an_order(self) -> None:
-        """Nothing shows whose they are, so the host asks."""
-        cluster, changed = self.cluster, 8
-        self.guest.free(0, CHANGED - changed)
-        wait_until(lambda: cluster.vm("web")["used_bytes"] == changed * PAGE, "most pages to be freed")
+    def test_later_pool_pages_that_are_all_damaged_stay_and_need_no_order(self) -> None:
+        cluster = self.cluster
         records = cluster.snapshot(HOST)
         self.push_to_the_pool()
         cluster.kill(HOST)
         self.damage_pool_copies(records)
         cluster.roll_back(HOST, self.old)
         cluster.restart(HOST)
-        wait_until(lambda: "damaged segments of VM web" in cluster.command("status", check=False).stdout, "the recovery to ask")
-        cluster.command("host", "discard-pages", 0, "--force")
-        cluster.served_vms()
-        wait_until(lambda: cluster.vm("web")["pool_bytes"] == 0, "the damaged pages to go")
+        self.expect_to_serve_without_an_order()
+        self.assertEqual(cluster.vm("web")["pool_bytes"], CHANGED * PAGE)
 
     def test_a_lower_quota_costs_no_page_that_the_guest_needs(self) -> None:
         cluster, quota = self.cluster, (PAGES - RESIDENT // 2) * PAGE

@@ -493,25 +493,6 @@ TEST_F(NewGuestWithoutEtcd, IsRefusedThePagesThatALostCatalogHadFreed) {
 
 TEST(FormerGuest, GetsNoPageOfItsSuccessorAfterARecovery) {
   Script script;
-  const auto cache = [&]() -> SwapCache& {
-    return dynamic_cast<CheckedSpace&>(*script.vm().space()).memory_backend().cache;
-  };
-  const std::vector<PageNo> pages = script.pages_where(&PageLocation::is_stored);
-  for (const PageNo page : pages) ASSERT_TRUE(script.free(page));
-  script.vm().space()->record_as_memory();
-  ASSERT_TRUE(cache().accept_guest({}));
-  const GuestClaim former = cache().claim();
-  ASSERT_TRUE(cache().accept_guest({}));
-  ASSERT_EQ(script.write_all(pages), pages.size());
-  script.note_pages_settled_in_pool();
-  script.replace_disk(script.host);
-  ASSERT_TRUE(script.host_comes_back());
-  ASSERT_FALSE(script.pages_where(&PageLocation::in_pool).empty());
-  EXPECT_FALSE(cache().accept_guest(former)) << "a former guest is given its successor's pages";
-}
-
-TEST(FormerGuest, ReadsNoPageOfItsSuccessorThoughTheRecoveryCouldNotTellThemApart) {
-  Script script;
   const auto backend = [&] {
     return dynamic_cast<CheckedSpace&>(*script.vm().space()).unchecked();
   };
@@ -524,17 +505,14 @@ TEST(FormerGuest, ReadsNoPageOfItsSuccessorThoughTheRecoveryCouldNotTellThemApar
   ASSERT_EQ(script.write_all(pages), pages.size());
   script.note_pages_settled_in_pool();
   script.replace_disk(script.host);
-  const auto waits_for = [&](const char* words) {
-    return script.host.waiting_for().contains(words);
-  };
-  while (!waits_for("whose pages")) script.world.run_for(1us);
-  script.cut_host_off_both_ways();
-  while (waits_for("whose pages")) script.world.run_for(1ms);
-  script.world.fabric.mend_all();
   ASSERT_TRUE(script.host_comes_back());
   ASSERT_TRUE(backend().cache.accept_guest(former));
-  const PageNo page = script.pages_where(&PageLocation::in_pool).front();
-  EXPECT_FALSE(script.world.run(backend().space.swap_in(page, Need::read)));
+  ASSERT_FALSE(script.pages_where(&PageLocation::in_pool).empty());
+  for (const PageNo page : pages) {
+    ASSERT_TRUE(
+        failed_with(script.world.run(backend().space.swap_in(page, Need::read)), Code::lost))
+        << "a former guest is given its successor's pages";
+  }
 }
 
 // The guest is away while its host starts on a disk from before its last swap-out, of which no

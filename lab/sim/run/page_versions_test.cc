@@ -382,9 +382,11 @@ TEST_F(GuestOnAnOldDisk, FindsItsPagesLostAndNotZerosWhereTheGuestBeforeItHadSom
   world.run_for(6s);
   put_disk_back(old);
   ASSERT_TRUE(backend().space.has_pages() && backend().cache.accept_guest(own));
-  ASSERT_TRUE(world.run_until([&] { return !backend().space.has_pages(); }, 10s));
-  EXPECT_FALSE(backend().space.is_zero(0)) << "an acknowledged page is said to be zeros";
-  EXPECT_TRUE(failed_with(world.run(backend().space.swap_in(0, Need::read)), Code::lost));
+  world.run_for(10s);
+  for (PageNo page = 0; page < kPages; ++page) {
+    ASSERT_FALSE(backend().space.is_zero(page)) << "an acknowledged page may be said to be zeros";
+    ASSERT_TRUE(failed_with(world.run(backend().space.swap_in(page, Need::read)), Code::lost));
+  }
 }
 
 TEST_F(GuestOnAnOldDisk, KeepsItsPagesThoughThatDiskHasDemotedThoseOfTheGuestBeforeIt) {
@@ -536,8 +538,10 @@ TEST_F(OldDiskBesideALaterVm, NeedsNoneOnceARebootHasEndedItsGuests) {
 }
 
 TEST_F(OldDiskBesideALaterVm, NorWhileTheyRun) {
-  expect_known_bug("N2041", "cannot index the pool's pages",
-                   [this] { EXPECT_FALSE(asks_for_an_order()) << host.waiting_for(); });
+  expect_known_bug("N2041", "cannot index the pool's pages", [this] {
+    ASSERT_FALSE(asks_for_an_order()) << host.waiting_for();
+    expect_every_pool_page_and_some_local_ones();
+  });
 }
 
 }  // namespace

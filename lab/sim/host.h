@@ -40,9 +40,12 @@ class Host final : public Node {
   void order_removal(const std::string& name) { unwanted_.insert(name); }
   bool is_removing(const std::string& name) const { return unwanted_.contains(name); }
   void order_quota(const std::string& name, uint64_t pages) { quotas_[name] = pages; }
+  bool has_unanswered_orders() const {
+    return !orders_.empty() || !unwanted_.empty() || !quotas_.empty();
+  }
+  // That includes a removal whose pages are still being discarded.
   bool has_orders() const {
-    return !orders_.empty() || !unwanted_.empty() || !quotas_.empty() ||
-           (daemon_ && daemon_->shard.is_discarding());
+    return has_unanswered_orders() || (daemon_ && daemon_->shard.is_discarding());
   }
 
   void set_memory_cap(uint64_t bytes);  // It outlives the daemon.

@@ -108,7 +108,7 @@ static Task<> start_duplicate(Cluster& cluster, bool reaches_only_minority) {
   World& world = cluster.world;
   Host& host = world.random().pick(cluster.hosts);
   co_await wait_until_mid_operation(cluster, host);
-  if (!host.serving() || host.has_orders()) co_return;
+  if (!host.serving() || host.has_unanswered_orders()) co_return;
   spdlog::debug("fault: {} is paused, and started anew on a copy of its disk", host.name());
   Computer& old = host.leave_duplicate();
   old.etcd.cut_off = reaches_only_minority || world.random().chance(0.5);

@@ -101,7 +101,7 @@ Task<> replace_pool_node(Cluster& cluster) {
   PoolServer& leaver = random.pick(cluster.pool_servers);
   if (random.chance(0.2)) co_return add_pool_node(cluster);
 
-  if (random.chance(0.5) || std::ranges::any_of(cluster.hosts, &Host::has_orders)) {
+  if (random.chance(0.5) || std::ranges::any_of(cluster.hosts, &Host::has_unanswered_orders)) {
     co_await order_drain(cluster, leaver);
     co_await random_pause(cluster);
     co_return add_pool_node(cluster);

@@ -87,7 +87,7 @@ Task<> retire_host(Cluster& cluster) {
 Task<> retire_pool_node(Cluster& cluster) {
   PoolServer& victim = cluster.world.random().pick(cluster.pool_servers);
   co_await wait_until_mid_operation(cluster, victim);
-  if (std::ranges::any_of(cluster.hosts, &Host::has_orders)) co_return;
+  if (std::ranges::any_of(cluster.hosts, &Host::has_unanswered_orders)) co_return;
   if (!leaves_evidence(cluster, victim)) co_return;
   if (std::exchange(cluster.pool_has_changed, true)) co_return;
   spdlog::debug("fault: {} is retired", victim.name());

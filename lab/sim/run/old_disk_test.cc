@@ -206,7 +206,7 @@ TEST_F(OldDisk, DoesNotUndoTheRemovalOfAVm) {
   heal();
   old = host.computer().disk.durable();
   host.order_removal("empty");
-  while (host.has_orders()) world.run_for(100us);
+  while (host.is_removing("empty")) world.run_for(100us);
   reboot_on_old_disk();
 }
 

@@ -24,7 +24,8 @@ bool GuestClaims::accept(GuestClaim noted) {
       noted.guest != 0 && (noted.signature == signature || noted.signature == ~signature);
   const bool was_missed =
       noted.swap_outs > known.missed_after && noted.swap_outs <= known.missed_up_to;
-  if (state_.is_unclaimed() && is_signed && !was_missed && noted.swap_outs <= known.swap_outs) {
+  is_owner_ = is_signed && (state_.is_unclaimed() || noted.guest == known.id);
+  if (is_owner_ && state_.is_unclaimed() && !was_missed && noted.swap_outs <= known.swap_outs) {
     index_writer_.set_guest(state_, {noted.guest, noted.swap_outs});
   } else if (!is_signed || noted.guest != known.id || noted.swap_outs > known.swap_outs) {
     // One that has swapped out is refused once even by an empty VM, or it would lose its claim.
@@ -70,8 +71,9 @@ void GuestClaims::charge_surplus() {
 
 // A refused guest must not wait for a third witness or etcd. A recovery may then find these pages
 // again, so they first pass to a guest that does not exist. Their own could otherwise return and
-// change one.
-void GuestClaims::before_free() {
+// change one. Their own guest may still waive its count, until it frees them all.
+void GuestClaims::before_free(PageRange pages) {
+  if (is_owner_ && pages.count < state_.table.pages()) return;
   if (has_refused_ && state_.spec.is_memory() && writer_.lacks_third_record() &&
       !std::exchange(state_.is_disowned, true))
     make_next_guest();

@@ -24,7 +24,7 @@ class GuestClaims {
 
   // Until it is accepted, its own records would pass for another guest's.
   void note_attached() { is_awaited_ = is_awaited_ || state_.is_unclaimed(); }
-  void before_free();
+  void before_free(PageRange pages);
   void note_detached() { has_refused_ = false; }
 
  private:
@@ -39,6 +39,7 @@ class GuestClaims {
   uint64_t signature_ = 0;
   uint64_t accepted_swap_outs_ = 0;  // What the guest had noted, which no claim may take from it.
   bool has_refused_ = false;
+  bool is_owner_ = false;  // If the refused guest is, only its count has kept it out.
   bool may_have_surplus_ = state_.spec.is_memory() && state_.table.untouched().is_lost();
   // Only a memory guest's claim shows that the disk has all of its swap-outs. A reboot takes that
   // claim, and a damaged last commit then passes for torn. So a former guest's pages are not

@@ -222,7 +222,7 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
   const auto renewed_deadline = [&] {
     return deadline == kNever ? kNever : deadline + (loop_.now() - began);
   };
-  claims_.before_free();
+  claims_.before_free(pages);
   if (pages.count == state_.table.pages())
     co_await choose_pages([](PageNo) { return Version::none; });
   if (spec().is_memory() && !writer_.can_change_pool_pages(state_))

@@ -97,28 +97,51 @@ TEST_F(PageVersions, AnOldDiskThatNoOtherNodeCanTellOffersNoStalePage) {
   EXPECT_GT(reads.missing, 0);
 }
 
-TEST_F(PageVersions, AnOldDiskThatPassesForCurrentCostsOnlyThePagesThatItLacks) {
-  cut_host_off();
-  world.run_for(3s);
-  Image old = host.computer().disk.durable();
-  std::vector<Version> on_disk;
-  for (PageNo page = 0; page < kPages; ++page) on_disk.push_back(backend().cache.version_of(page));
-  for (PageNo page = 0, written = 0; written < kResidentPages + 8; ++page) {
-    if (location_of(page).in_pool()) continue;
-    write(page);
-    ++written;
+// No other node has heard of the guest's last swap-outs.
+class OldDiskThatPassesForCurrent : public PageVersions {
+ protected:
+  OldDiskThatPassesForCurrent() {
+    cut_host_off();
+    world.run_for(3s);
+    Image old = host.computer().disk.durable();
+    std::vector<Version> on_disk;
+    for (PageNo page = 0; page < kPages; ++page)
+      on_disk.push_back(backend().cache.version_of(page));
+    for (PageNo page = 0, written = 0; written < kResidentPages + 8; ++page) {
+      if (location_of(page).in_pool()) continue;
+      write(page);
+      ++written;
+    }
+    world.run_for(1s);
+    for (PageNo page = 0; page < kPages; ++page)
+      current_ += memory_->is_saved(page) && memory_->noted_version(page) == on_disk[page];
+    put_disk_back(std::move(old));
+    EXPECT_FALSE(backend().space.has_lost_a_disk()) << "the copy should pass for current";
   }
-  world.run_for(1s);
-  const auto current = std::ranges::count_if(std::views::iota(PageNo{0}, kPages), [&](PageNo page) {
-    return memory_->is_saved(page) && memory_->noted_version(page) == on_disk[page];
-  });
-  put_disk_back(std::move(old));
-  ASSERT_FALSE(backend().space.has_lost_a_disk()) << "the copy should pass for current";
-  const Reads reads = read_absent_pages();
-  EXPECT_EQ(reads.wrong, 0) << reads.text();
-  EXPECT_GT(reads.other_versions, 0) << reads.text();
-  EXPECT_GT(current, kPages / 2);
-  EXPECT_EQ(reads.right, current) << reads.text();
+
+  void expect_current_pages() {
+    const Reads reads = read_absent_pages();
+    EXPECT_EQ(reads.wrong, 0) << reads.text();
+    EXPECT_GT(reads.other_versions, 0) << reads.text();
+    EXPECT_GT(current_, kPages / 2);
+    EXPECT_EQ(reads.right, current_) << reads.text();
+  }
+
+  uint32_t current_ = 0;
+};
+
+TEST_F(OldDiskThatPassesForCurrent, CostsOnlyThePagesThatItLacks) { expect_current_pages(); }
+
+// The guest's pager frees the copies of its resident pages meanwhile.
+TEST_F(OldDiskThatPassesForCurrent, AlsoIfItsGuestRestsWhileOnlyTwoWitnessesAnswer) {
+  host.computer().etcd.cut_off = true;
+  for (PoolServer* server : cluster.pool() | std::views::drop(2))
+    world.fabric.cut(host.computer().port, server->computer().port);
+  world.run_for(5s);
+  attach();
+  world.run_for(5s);
+  reconnect_host();
+  expect_current_pages();
 }
 
 TEST_F(PageVersions, AChangedPoolPageLeavesItsGuestWhileThePoolIsAway) {
@@ -486,6 +509,34 @@ TEST_F(GuestOnAnOldDisk, KeepsEveryPageBesideThePoolPagesThatItsDiskHadIndexed) 
   world.run_for(7s);
   put_disk_back(copy_disk());
   expect_every_page();
+}
+
+// The VM got its guest while the host was cut off, so the ledger calls it a swap disk.
+class UnrecordedGuest : public PageVersions {
+ protected:
+  UnrecordedGuest() : PageVersions(Attach::later) {}
+};
+
+TEST_F(UnrecordedGuest, KeepsThePagesOfAnOldDisk) {
+  cut_host_off();
+  world.run_for(3s);
+  backend().space.record_as_memory();
+  attach();
+  for (PageNo page = 0; page < 2 * kResidentPages; ++page) write(page);
+  world.run_for(3s);
+  pager_.reset();
+  const Image old = host.computer().disk.durable();
+  replace_copy(kPages - 1);
+  host.kill();
+  host.computer().disk.restore(old);
+  cluster.note_lost_disk(host);
+  reconnect_host();
+  host.start();
+  ASSERT_TRUE(world.run_until([&] { return host.serving(); }, 30s));
+  ASSERT_TRUE(backend().space.has_lost_a_disk());
+  const Reads reads = read_absent_pages();
+  EXPECT_GE(reads.right, kResidentPages) << reads.text();
+  EXPECT_EQ(reads.wrong + reads.other_versions + reads.missing, 0) << reads.text();
 }
 
 // The old disk has no room to index that VM's pool pages beside its own local ones.

@@ -26,10 +26,15 @@ class PageVersions : public testing::Test, protected PagingHost {
     }
   };
 
-  explicit PageVersions(uint64_t pool_nvm_bytes = 8 * kMiB)
+  enum class Attach : uint8_t { later };
+
+  explicit PageVersions(Attach, uint64_t pool_nvm_bytes = 8 * kMiB)
       : PagingHost({.dram_bytes = 128 * kKiB, .pool_nvm_bytes = pool_nvm_bytes, .policy = "heat"},
                    1, kPages, kPages, {.fullness = 0}) {
     cluster.end_fault_free_period();
+  }
+  explicit PageVersions(uint64_t pool_nvm_bytes = 8 * kMiB)
+      : PageVersions(Attach::later, pool_nvm_bytes) {
     backend().space.record_as_memory();
     attach();
     for (PageNo page = 0; page < kPages; ++page) write(page);

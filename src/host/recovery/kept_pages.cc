@@ -12,13 +12,19 @@
 namespace tierswap {
 
 void forget_old_pages(Index& index, const IndexWriter& index_writer,
-                      const std::vector<pb::VmSpec>& vms, pb::HostChange& change) {
+                      const std::vector<pb::VmSpec>& vms, const pb::Catalog& catalog,
+                      pb::HostChange& change) {
   change.set_forget_pages(true);
   // Release 0.1.0 wrote this disk last, and may have gone on to change pages without noting that.
   if (index.start_state().first_epoch() == 0) return;
+  // The ledger may not have heard that a VM is memory. But another disk may have served it as a
+  // swap disk since, and has then published a catalog.
+  const bool has_served_last =
+      incarnation_of(decode(catalog.number()).epoch) <= index_writer.counter().incarnation;
   for (const pb::VmSpec& spec : vms) {
     const VmState* vm = index.find(VmId{spec.id()});
-    if (!vm || !spec.is_memory() || vm->is_being_removed || vm->guest.id == 0 ||
+    if (!vm || !(spec.is_memory() || (has_served_last && vm->spec.is_memory())) ||
+        vm->is_being_removed || vm->guest.id == 0 ||
         (vm->local_pages == 0 && vm->contenders.empty()))
       continue;
     change.add_vms_kept(spec.id());

@@ -9,10 +9,11 @@
 
 namespace tierswap {
 
-// Makes `change` the first of a recovery. `vms` are those that the host has by its ledger. Call it
-// before the journal takes the new incarnation.
+// Makes `change` the first of a recovery. `vms` and `catalog` are the ledger's. Call it before the
+// journal takes the new incarnation.
 void forget_old_pages(Index& index, const IndexWriter& index_writer,
-                      const std::vector<pb::VmSpec>& vms, pb::HostChange& change);
+                      const std::vector<pb::VmSpec>& vms, const pb::Catalog& catalog,
+                      pb::HostChange& change);
 
 // The catalog's segments that have taken no page since this disk's last commit. A local page is
 // newer than another version of it in one of those.

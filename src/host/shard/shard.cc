@@ -151,7 +151,9 @@ Task<> Shard::Parts::begin_epoch(const StartPlan& plan) {
     start_state.set_recovering(recovers);
     start_state.set_is_mixed(verdict.is_mixed);
     start_state.set_is_overtaken(verdict.action == Action::catch_up);
-    if (recovers) forget_old_pages(index, index_writer, plan.inheritance.living_vms(), change);
+    if (recovers)
+      forget_old_pages(index, index_writer, plan.inheritance.living_vms(), plan.inheritance.catalog,
+                       change);
     if (owner.has_pool) *change.mutable_members() = plan.members;
     // It chooses its witnesses afresh.
     *change.mutable_witness_sets()->mutable_current()->mutable_number() = encode(plan.witness_set);

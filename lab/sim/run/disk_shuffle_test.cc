@@ -136,6 +136,7 @@ TEST_P(ShuffledDisks, CostAGuestNoPageThatSurvives) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, ShuffledDisks, testing::Range(0, kSeeds));
+INSTANTIATE_TEST_SUITE_P(N1971, ShuffledDisks, testing::Values(2505, 4821, 4865));
 
 }  // namespace
 }  // namespace tierswap::sim

@@ -479,6 +479,38 @@ TEST_F(StaleCopiesInThePool, LeaveNothingBehindOnceTheGuestIsGone) {
   EXPECT_TRUE(backend().cache.accept_guest({}));
 }
 
+// A later run has saved each page again, and the pool has those copies.
+class OldDiskFullOfContenders : public GuestOnAnOldDisk {
+ protected:
+  OldDiskFullOfContenders() {
+    for (int i = 0; i < 2000; ++i) write(world.random().below(kPages));  // No extent stays free.
+    const Image old = copy_disk();
+    restart();
+    attach();
+    for (PageNo page = 0; page < kPages; ++page) write(page);
+    let_a_neighbour_write();
+    put_disk_back(old);
+  }
+
+  void let_a_neighbour_write() {
+    cluster.order_vm(host, 400, Activity::rest);
+    heal();
+    fill();
+  }
+};
+
+TEST_F(OldDiskFullOfContenders, HasRoomOnceItsGuestHasAttached) {
+  const std::vector<PageNo> pages = absent_pool_pages();
+  ASSERT_GT(pages.size(), kPages / 2);
+  attach();
+  let_a_neighbour_write();
+  for (const PageNo page : pages) ASSERT_EQ(world.run(memory_->access(page, {})), contents_[page]);
+}
+
+TEST_F(OldDiskFullOfContenders, AndBeforeThat) {
+  expect_known_bug("N2403", "every reachable tier is full", [this] { let_a_neighbour_write(); });
+}
+
 // The hypervisor has a claim of its own, and names the versions of its predecessor's pages.
 TEST_F(GuestOnAnOldDisk, GetsNoPageOfTheGuestBeforeIt) {
   const Image old = copy_disk();
@@ -586,6 +618,18 @@ TEST_F(OldDiskBesideALaterVm, NeedsNoneOnceARebootHasEndedItsGuests) {
   ++host.kernel_boots;
   ASSERT_FALSE(asks_for_an_order());
   expect_every_pool_page_and_some_local_ones();
+}
+
+TEST_F(OldDiskBesideALaterVm, NorIfThePoolsLastSegmentsDisplaceItsPages) {
+  for (PageNo page = 0; page < kPages; ++page) write(page);
+  cluster.order_vm(host, 1000, Activity::rest, "last");
+  heal();
+  fill();
+  const std::vector<PageNo> pages = absent_pool_pages();
+  ASSERT_FALSE(asks_for_an_order()) << host.waiting_for();
+  expect_every_pool_page_and_some_local_ones();
+  for (const PageNo page : pages)
+    ASSERT_EQ(backend().cache.version_of(page), memory_->noted_version(page));
 }
 
 TEST_F(OldDiskBesideALaterVm, NorWhileTheyRun) {

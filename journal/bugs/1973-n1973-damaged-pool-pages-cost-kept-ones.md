@@ -29,3 +29,7 @@ A host on an old disk waits for an order if every pool page of one paged guest i
 ## What failed
 
 On paper: keeping the pages under an unknown mark. A later guest would then free its own pool pages with its predecessor's, although the damage may pass.
+
+## Since
+
+[2400](../2400-the-guest-chooses.md) removed the search for a mark, and with it the wait, the order and their test.

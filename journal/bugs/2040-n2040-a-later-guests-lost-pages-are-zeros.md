@@ -23,3 +23,7 @@ Those pages become lost, and the others stay so.
 ## Cost
 
 None.
+
+## Since
+
+Seed 7000051 showed it too, and passes. With [2400](../2400-the-guest-chooses.md), the earlier guest's records stay until the later one frees or overwrites those pages, and read as lost.

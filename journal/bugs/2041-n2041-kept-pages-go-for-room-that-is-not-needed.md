@@ -28,4 +28,4 @@ All of that host's guests wait for an operator, where some were stopped before.
 
 ## Left to try
 
-Nothing for the loss. The wait could be made rarer by moving records into the gaps of other extents, which needs the cleaner to run during a recovery. That was not built. It would not help a disk whose kept records leave no gaps.
+Nothing for the loss. [N2405](2405-n2405-kept-pages-go-before-the-pool-displaces-others.md) made the wait rarer, and contenders make it more likely. To end it, guests would have to attach during the recovery, and say which pages are dead. It could be made rarer by moving records into the gaps of other extents, which needs the cleaner to run during a recovery. That was not built. It would not help a disk whose kept records leave no gaps.

@@ -21,3 +21,7 @@ It goes by the order of their versions. If a pool page is earlier than a kept on
 ## Cost
 
 None.
+
+## Since
+
+With [2400](../2400-the-guest-chooses.md), neither guest's pages go until a guest attaches.

@@ -21,3 +21,7 @@ It reads the pool pages in turn, and offers the order only once each has been fo
 ## Cost
 
 The host waits for one failed read of each damaged page before the first good one.
+
+## Since
+
+[2400](../2400-the-guest-chooses.md) removed this search.

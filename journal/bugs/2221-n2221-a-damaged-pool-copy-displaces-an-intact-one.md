@@ -12,8 +12,12 @@ A paged guest's pages moved to the pool, where both copies were damaged. The hos
 
 ## Fix
 
-Open. None was tried. Left to try: read the pool's copy first. Simply keeping the local one would drop a page's two pool copies for one that is just as unread.
+The recovery reads the pool's copy first. If that fails and the local record is good, the page stays local; see [2400](../2400-the-guest-chooses.md). Keeping the local one unread would drop two pool copies for one that may be bad.
 
 ## Test
 
-`KeptPages.test_damaged_pool_copies_displace_no_local_one` is expected to fail.
+`KeptPages.test_damaged_pool_copies_displace_no_local_one` fails without the fix.
+
+## Cost
+
+One more read for each segment that has such copies.

@@ -12,8 +12,8 @@ Both copies of a paged guest's pool pages were damaged, and the host returned on
 
 ## Fix
 
-Open. None was tried. Left to try: read many at once, or offer the order while the search goes on.
+The recovery no longer needs a guest's mark, so that search and its order are gone; see [2400](../2400-the-guest-chooses.md).
 
 ## Test
 
-None fails, since it shows only as a time. `KeptPages.test_later_pool_pages_that_are_all_damaged_need_an_order` plays it with eight pages.
+`KeptPages.test_later_pool_pages_that_are_all_damaged_stay_and_need_no_order` damages 256 pages.

@@ -18,7 +18,7 @@ constexpr size_t kSummariesPerBatch = 16;
 constexpr int kRecoveredSegmentsPerCommit = 4096;
 // Settling so many takes the loop about a millisecond.
 constexpr uint64_t kContendersPerCommit = 4096;
-// A busy VM takes years to swap out so many pages. Two runs begin this close once in 60 million
+// A busy VM takes years to swap out so many pages. Two runs begin this close once in 30 million
 // times.
 constexpr uint64_t kMaxVersionsPerRun = uint64_t{1} << 36;
 

@@ -80,6 +80,7 @@ struct Shard::Parts {
   std::optional<Admission> admission;
 
   pb::HostChange::StartState start_state;  // Like the index's, with the pending changes.
+  uint64_t version_seed = 0;
   bool is_stepping_down = false;
   StartWatch start_watch{machine, owner};
   Scope scope;
@@ -134,6 +135,7 @@ Task<> Shard::Parts::begin_epoch(const StartPlan& plan) {
   }
   start_state.set_may_have_moved((earlier.may_have_moved() && index_writer.is_unchanged()) ||
                                  verdict.outlasts_lease);
+  version_seed = machine.loop.random();
   pb::HostChange change;
   if (verdict.action == Action::resume) {
     start_state.set_first_epoch(
@@ -312,8 +314,8 @@ Task<std::string> Shard::Parts::record_again(uint64_t restore) {
 }
 
 std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
-  auto vm = std::make_unique<Vm>(machine.loop, state, index_writer, dram, *reader, *writer,
-                                 *promoter, *releaser, throttle, stats.swaps);
+  auto vm = std::make_unique<Vm>(machine.loop, state, version_seed, index_writer, dram, *reader,
+                                 *writer, *promoter, *releaser, throttle, stats.swaps);
   callbacks.on_open(vm->backends(*policy, budget, eviction_window, lease));
   return vm;
 }

@@ -2,6 +2,8 @@
 
 #include "base/deferred.h"
 #include "base/rare_path.h"
+#include "format/checksum.h"
+#include "format/plain.h"
 #include "host/index/changes.h"
 #include "host/recovery/kept_pages.h"
 #include "host/shard/page_map.h"
@@ -13,9 +15,9 @@ namespace tierswap {
 
 // Versions count on from a random point, so none is issued twice even if the disk has gone back in
 // time. No count reaches the two flags.
-Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
-       PageWriter& writer, Promoter& promoter, Releaser& releaser, SwapThrottle& throttle,
-       SwapStats& stats)
+Vm::Vm(Loop& loop, VmState& state, uint64_t version_seed, IndexWriter& index_writer, DramTier& dram,
+       PageReader& reader, PageWriter& writer, Promoter& promoter, Releaser& releaser,
+       SwapThrottle& throttle, SwapStats& stats)
     : loop_(loop),
       state_(state),
       index_writer_(index_writer),
@@ -26,7 +28,8 @@ Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, Pa
       releaser_(releaser),
       account_(throttle, state.spec),
       stats_(stats),
-      last_version_(loop.random() % (kHeldVersionBit - (uint64_t{1} << 56))) {
+      last_version_(checksum(view_of(state.id()), version_seed) %
+                    (kHeldVersionBit - (uint64_t{1} << 56))) {
   if (state.spec.is_memory()) last_version_ |= kMemoryVersionBit;
   if (holder_user_) last_version_ |= kHeldVersionBit;
 }

@@ -17,9 +17,10 @@ namespace tierswap {
 
 class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCache, Backpressure {
  public:
-  Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
-     PageWriter& writer, Promoter& promoter, Releaser& releaser, SwapThrottle& throttle,
-     SwapStats& stats);
+  // The seed is random, and new in each run.
+  Vm(Loop& loop, VmState& state, uint64_t version_seed, IndexWriter& index_writer, DramTier& dram,
+     PageReader& reader, PageWriter& writer, Promoter& promoter, Releaser& releaser,
+     SwapThrottle& throttle, SwapStats& stats);
   ~Vm() override { stats_.wait_of_former_vms += waited_; }
 
   const pb::VmSpec& spec() const override { return state_.spec; }

@@ -11,7 +11,7 @@ A recovery on an old disk keeps its paged guests' local pages, and the pool may 
 | Whose are the pages? | The guest whose mark one pool record had | [N1973](bugs/1973-n1973-damaged-pool-pages-cost-kept-ones.md), [N2040](bugs/2040-n2040-a-later-guests-lost-pages-are-zeros.md), [N2043](bugs/2043-n2043-an-earlier-guests-pool-pages-cost-the-present-ones.md), [N2047](bugs/2047-n2047-one-damaged-pool-page-holds-up-a-recovery.md), [N2222](bugs/2222-n2222-damaged-pool-pages-hold-up-a-recovery.md) |
 | Is any page current, if the guest has counted more swap-outs than the disk? | None | [N2401](bugs/2401-n2401-an-old-disk-that-passes-for-current-costs-every-page.md) |
 
-Each fix had made a guess more elaborate. `ShuffledDisks` swaps a host's disk at random beneath a guest. With those guesses, 6 of its 336 seeds lost pages that had survived (simulated).
+Each fix had made a guess more elaborate. `ShuffledDisks` swaps a host's disk at random beneath a guest. With those guesses, 5 of its 336 seeds lost pages that had survived (simulated).
 
 ## The decision
 
@@ -49,4 +49,5 @@ Two versions count as one run's if they are less than 2^36 apart. Two runs begin
 ## What failed
 
 - Holding every read of a recovered VM until a guest was accepted. Simulated clients that use a memory VM without a pager hung. Reads now wait from when a pager attaches.
+- `ShuffledDisks` first took a copy's pages from the index, which can be a commit behind the disk. One seed of 1,000 then missed a page that the copy had just moved to the pool.
 - The first fix of N2401 left a way to lose every page; see its page.

@@ -58,11 +58,20 @@ class ShuffledDisks : public PageVersions, public testing::WithParamInterface<in
     cluster.order_vm(host, 400, Activity::fill, fmt::format("neighbour {}", host.tenants.size()));
     world.run_for(3s);
   }
+  std::set<Version> local_versions() {
+    std::set<Version> local;
+    for (PageNo page = 0; page < kPages; ++page) {
+      if (location_of(page).is_local()) local.insert(backend().cache.version_of(page));
+    }
+    return local;
+  }
+  // The disk may have a commit that the index has yet to apply.
   Copy copy_disk() {
     Copy copy{host.computer().disk.durable(), {}};
-    for (PageNo page = 0; page < kPages; ++page) {
-      if (location_of(page).is_local()) copy.local.insert(backend().cache.version_of(page));
-    }
+    const std::set<Version> before = local_versions();
+    world.run_for(5ms);
+    std::ranges::set_intersection(before, local_versions(),
+                                  std::inserter(copy.local, copy.local.end()));
     return copy;
   }
 
@@ -136,7 +145,7 @@ TEST_P(ShuffledDisks, CostAGuestNoPageThatSurvives) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, ShuffledDisks, testing::Range(0, kSeeds));
-INSTANTIATE_TEST_SUITE_P(N1971, ShuffledDisks, testing::Values(2505, 4821, 4865));
+INSTANTIATE_TEST_SUITE_P(N1971, ShuffledDisks, testing::Values(2505, 4865, 4929, 4954));
 
 }  // namespace
 }  // namespace tierswap::sim

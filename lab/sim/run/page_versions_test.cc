@@ -412,6 +412,20 @@ TEST_F(GuestOnAnOldDisk, FindsItsPagesLostAndNotZerosWhereTheGuestBeforeItHadSom
   }
 }
 
+TEST_F(GuestOnAnOldDisk, FreesThePagesOfTheGuestBeforeIt) {
+  const Image old = copy_disk();
+  pager_.reset();
+  memory_ = new_memory();
+  attach();
+  world.run_for(6s);
+  put_disk_back(old);
+  ASSERT_TRUE(backend().space.has_pages());
+  const GuestClaim own = memory_->noted_claim();
+  attach();
+  EXPECT_TRUE(world.run_until([&] { return !backend().space.has_pages(); }, 10s));
+  EXPECT_EQ(backend().cache.claim().guest, own.guest);
+}
+
 TEST_F(GuestOnAnOldDisk, KeepsItsPagesThoughThatDiskHasDemotedThoseOfTheGuestBeforeIt) {
   const Image old = copy_disk();
   pager_.reset();

@@ -19,7 +19,7 @@ Each fix had made a guess more elaborate. `ShuffledDisks` swaps a host's disk at
 |---|---|
 | Another version, of the same run | The later one stays. A run counts its versions up |
 | Another version, of another run | Both stay. The local record is a *contender* until the guest attaches, and the guest's notes choose |
-| The same version | It reads the pool's copy, which then replaces the local one. If that read fails and the local record is good, the local one stays |
+| The same version | It reads the pool's copy, which then replaces the local one. If that is damaged and the local record is good, the local one stays. It waits for a pool that does not answer |
 
 A contender takes local NVM and an index entry, but no quota. Nothing reads or moves it. It outlasts restarts and further recoveries, and goes when a guest attaches, or the VM's pages are freed.
 
@@ -42,7 +42,7 @@ Two versions count as one run's if they are less than 2^36 apart. Two runs begin
 ## What it costs
 
 - Contenders hold their room while their QEMU is stopped: [N2403](bugs/2403-n2403-a-stopped-guests-contenders-fill-the-disk.md).
-- They free no room for the index during the recovery, so the wait of [N2041](bugs/2041-n2041-kept-pages-go-for-room-that-is-not-needed.md) can come sooner.
+- They free no room for the index during the recovery, so the recovery first moves the kept records of its emptiest extents together. If that is not enough, it waits: [N2041](bugs/2041-n2041-kept-pages-go-for-room-that-is-not-needed.md).
 - The recovery reads each pool page that the old disk has too, in one request a segment. It skips that after a reboot, which has ended the guests. This was not timed on a large disk.
 - Disk format 9 has two more fields.
 
@@ -50,4 +50,6 @@ Two versions count as one run's if they are less than 2^36 apart. Two runs begin
 
 - Holding every read of a recovered VM until a guest was accepted. Simulated clients that use a memory VM without a pager hung. Reads now wait from when a pager attaches.
 - `ShuffledDisks` first took a copy's pages from the index, which can be a commit behind the disk. One seed of 1,000 then missed a page that the copy had just moved to the pool.
+- Contenders without that compaction. A tester (a model) showed that the plainest case then needed an order: 8 MiB of NVM, one guest, one restart since the copy, and all pages saved again. It now serves in 0.1 s, also with 16,000 pages of 400 bytes (simulated).
+- Taking a timeout of the pool's copy for damage. The same tester's outage of 40 s left 53 of 455 pool pages with only their local copy.
 - The first fix of N2401 left a way to lose every page; see its page.

@@ -26,6 +26,10 @@ The tester's script passes. `GuestOnAnOldDisk.KeepsEveryPageBesideThePoolPagesTh
 
 All of that host's guests wait for an operator, where some were stopped before.
 
+## Since
+
+The recovery first moves kept records together, which turns the disk's spare room into free extents; see [2400](../2400-the-guest-chooses.md). [N2405](2405-n2405-kept-pages-go-before-the-pool-displaces-others.md) frees more. On a disk of 1 MiB, 1,600 more pool pages now need no order, and 2,200 still do (simulated).
+
 ## Left to try
 
-Nothing for the loss. [N2405](2405-n2405-kept-pages-go-before-the-pool-displaces-others.md) made the wait rarer, and contenders make it more likely. To end it, guests would have to attach during the recovery, and say which pages are dead. It could be made rarer by moving records into the gaps of other extents, which needs the cleaner to run during a recovery. That was not built. It would not help a disk whose kept records leave no gaps.
+Nothing for the loss. The wait stays where the index has grown by more than the disk had spare. To end it, guests would have to attach during the recovery, and say which pages are dead.

@@ -12,7 +12,7 @@ A paged guest's pages moved to the pool, where both copies were damaged. The hos
 
 ## Fix
 
-The recovery reads the pool's copy first. If that fails and the local record is good, the page stays local; see [2400](../2400-the-guest-chooses.md). Keeping the local one unread would drop two pool copies for one that may be bad.
+The recovery reads the pool's copy first. If that is damaged and the local record is good, the page stays local; see [2400](../2400-the-guest-chooses.md). Keeping the local one unread would drop two pool copies for one that may be bad.
 
 ## Test
 

@@ -18,9 +18,11 @@ A guest that has all its versions offers its claim again without the count. It s
 
 With only that, the resting guest counted as refused. Beside only two witnesses, its pager's first free of a stale copy passed the VM to a guest that does not exist, and 384 of 384 current pages went (simulated). Now only a free of the whole VM does that to a VM's own guest.
 
+A guest that had begun after the copy still got a new claim there, so the right disk refused it, and lost all 79 of its pages (simulated, by a tester). A signed guest that counts on no swap-out now keeps its id once the VM is empty.
+
 ## Test
 
-Both tests of `OldDiskThatPassesForCurrent` fail without the fix, and the second with only its first part.
+Both tests of `OldDiskThatPassesForCurrent` fail without the fix, and the second with only its first part. `PageVersions.AGuestKeepsItsClaimThroughADiskFromBeforeItBegan` has the last case.
 
 ## Cost
 

@@ -493,6 +493,20 @@ TEST_F(StaleCopiesInThePool, LeaveNothingBehindOnceTheGuestIsGone) {
   EXPECT_TRUE(backend().cache.accept_guest({}));
 }
 
+TEST_F(GuestOnAnOldDisk, MovesItsPagesTogetherToMakeRoomForALargerIndex) {
+  for (int i = 0; i < 2000; ++i) write(world.random().below(kPages));  // No extent stays free.
+  world.run_for(3s);
+  const Image old = copy_disk();
+  const std::map<PageNo, Version> local = absent_local_pages();
+  world.run(memory_->free({0, kPages}));
+  cluster.order_vm(host, 1600, Activity::rest, "later");
+  heal();
+  fill();
+  start_on(old);
+  ASSERT_TRUE(world.run_until([&] { return host.serving(); }, 30s)) << host.waiting_for();
+  for (const auto& [page, version] : local) ASSERT_EQ(backend().cache.version_of(page), version);
+}
+
 // A later run has saved each page again, and the pool has those copies.
 class OldDiskFullOfContenders : public GuestOnAnOldDisk {
  protected:
@@ -555,6 +569,50 @@ TEST_F(GuestOnAnOldDisk, KeepsEveryPageBesideThePoolPagesThatItsDiskHadIndexed) 
   world.run_for(7s);
   put_disk_back(copy_disk());
   expect_every_page();
+}
+
+TEST_F(PageVersions, AGuestKeepsItsClaimThroughADiskFromBeforeItBegan) {
+  world.run(memory_->free({0, kPages}));
+  world.run_for(7s);
+  cut_host_off();
+  world.run_for(3s);
+  Image old = host.computer().disk.durable();
+  pager_.reset();
+  memory_ = new_memory();
+  attach();
+  for (PageNo page = 0; page < 2 * kResidentPages; ++page) write(page);
+  const uint64_t id = memory_->noted_claim().guest;
+  put_disk_back(std::move(old));
+  ASSERT_FALSE(backend().space.has_lost_a_disk()) << "the copy should pass for current";
+  attach();
+  world.run(memory_->access(kPages - 1, {}));
+  world.run_for(3s);
+  EXPECT_EQ(backend().cache.claim().guest, id) << "its own disk would refuse it now";
+}
+
+TEST_F(GuestOnAnOldDisk, KeepsItsPoolCopiesThroughAnOutageWhileTheyAreRead) {
+  const Image old = copy_disk();
+  cluster.order_vm(host, 1000, Activity::rest, "neighbour");
+  heal();
+  fill();
+  const std::vector<PageNo> in_pool = absent_pool_pages();
+  bool reads_pages = false;
+  host.computer().port.tamper = [&](bool is_reply, Bytes& message) {
+    pb::Request request;
+    reads_pages |= !is_reply && request.ParseFromString(message) &&
+                   request.read_segment().length() >= kPageSize;
+  };
+  start_on(old);
+  ASSERT_TRUE(world.run_until([&] { return reads_pages; }, 30s));
+  host.computer().port.tamper = {};
+  for (PoolServer* server : cluster.pool()) {
+    world.fabric.cut(host.computer().port, server->computer().port);
+    world.fabric.cut(server->computer().port, host.computer().port);
+  }
+  world.run_for(40s);
+  reconnect_host();
+  ASSERT_TRUE(world.run_until([&] { return host.serving(); }, 90s));
+  for (const PageNo page : in_pool) ASSERT_TRUE(location_of(page).in_pool()) << "one copy is left";
 }
 
 // The VM got its guest while the host was cut off, so the ledger calls it a swap disk.

@@ -139,18 +139,16 @@ class Pager::Parts {
     });
     while (backend_.cache.has_surplus() && collector_.has_work())
       co_await loop_.sleep(tuning::kStaleCopyBatchDelay);
-    while (!backend_.cache.accept_guest(memory_.noted_claim())) {
+    for (GuestClaim claim = memory_.noted_claim(); !backend_.cache.accept_guest(claim);) {
       rare_path<"pager: a guest waits until pages that are not its own are freed">();
       // A guest that has swapped out to another disk is not finished while it rests: that disk may
       // come back, and then needs its pool pages and the guest's claim as they are.
-      if (memory_.noted_claim().swap_outs > 0) {
+      if (claim.swap_outs > 0) {
         co_await loop_.yield();  // For its limit to be set.
         while (!has_faulted_ && frames_.vacant() >= 0) co_await stirred_.wait();
       }
       // The disk may only lack its last swap-outs. Its versions then tell which pages are current.
-      GuestClaim uncounted = memory_.noted_claim();
-      uncounted.swap_outs = 0;
-      if (memory_.has_all_versions() && backend_.cache.accept_guest(uncounted)) break;
+      if (memory_.has_all_versions() && std::exchange(claim.swap_outs, 0) > 0) continue;
       co_await release_guest_pages(loop_, backend_.space);
     }
     memory_.note_claim(backend_.cache.claim());

@@ -7,7 +7,6 @@
 #include "base/size.h"
 #include "host/index/changes.h"
 #include "host/recovery/tuning.h"
-#include "host/store/local_log.h"
 
 namespace tierswap {
 
@@ -81,26 +80,70 @@ Task<> settle_contenders(IndexWriter& index_writer, VmState& vm,
 
 // The extents of a busy disk are nearly all in use. So the journal makes do with half of its spare
 // room, until the cleaner runs.
-std::set<ExtentId> KeptPages::surplus_extents(const Journal& journal, uint64_t nvm_bytes,
-                                              uint64_t pool_pages) const {
-  const uint64_t spare = host_spare_log_bytes(nvm_bytes);
+std::set<ExtentId> KeptPages::surplus_extents(uint64_t pool_pages) const {
+  const uint64_t spare = host_spare_log_bytes(local_.nvm_bytes());
   const uint64_t present = index_.checkpoint_bytes();
   const uint64_t grown =
       present + Index::vm_checkpoint_bytes(UINT32_MAX, pool_pages, PageLocation::zero());
   const uint64_t needed =
       std::midpoint(Journal::room_for_state(grown, 0), Journal::room_for_state(grown, spare));
   const uint64_t room =
-      journal.data_extents() * journal.extent_bytes() + Journal::room_for_state(present, spare);
-  const uint64_t fitting = (room - std::min(room, needed)) / journal.extent_bytes();
+      journal_.data_extents() * journal_.extent_bytes() + Journal::room_for_state(present, spare);
+  const uint64_t fitting = (room - std::min(room, needed)) / journal_.extent_bytes();
 
   std::vector<ExtentId> used;
-  for (uint32_t number = 0; number < journal.extent_count(); ++number) {
+  for (uint32_t number = 0; number < journal_.extent_count(); ++number) {
     if (index_.live_bytes(ExtentId{number}) > 0) used.push_back(ExtentId{number});
   }
   if (used.size() <= fitting) return {};
   std::ranges::sort(used, std::greater(), std::bind_front(&Index::live_bytes, &index_));
   const std::span surplus = std::span(used).subspan(fitting);
   return {surplus.begin(), surplus.end()};
+}
+
+Task<> KeptPages::compact(uint64_t pool_pages) {
+  for (size_t before = SIZE_MAX, surplus = surplus_extents(pool_pages).size();
+       surplus > 0 && surplus < before;
+       before = std::exchange(surplus, surplus_extents(pool_pages).size())) {
+    // The last extent that is written may stay nearly empty.
+    for (const auto& [extent, pages] : choose_to_evacuate(surplus + 1))
+      co_await evacuate(extent, pages);
+  }
+}
+
+// The emptiest, with their pages. An extent that is written anew may waste a record's length.
+std::map<ExtentId, std::vector<PageRef>> KeptPages::choose_to_evacuate(size_t extents_wanted) {
+  std::multimap<uint32_t, ExtentId> by_live_bytes;
+  for (const LocalLog::Extent& it : local_.closed())
+    by_live_bytes.emplace(index_.live_bytes(it.id), it.id);
+  const uint32_t usable = local_.extent_bytes() - kMaxRecordBytes;
+  std::map<ExtentId, std::vector<PageRef>> chosen;
+  for (uint64_t gain = 0; const auto [live, extent] : by_live_bytes) {
+    if (live >= usable || gain >= extents_wanted * usable) break;
+    gain += usable - live;
+    chosen[extent];
+  }
+  for (const auto& [id, vm] : index_.vms()) {
+    vm.table.for_each([&](PageNo page, PageEntry entry) {
+      if (entry.location.is_local() && chosen.contains(entry.location.extent()))
+        chosen.at(entry.location.extent()).push_back({id, page});
+    });
+  }
+  return chosen;
+}
+
+// A record that does not read right stays where it is, since it may yet.
+Task<> KeptPages::evacuate(ExtentId extent, const std::vector<PageRef>& pages) {
+  const Bytes image = co_await local_.read(extent);
+  for (const auto [id, page] : pages) {
+    VmState& vm = *index_.find(id);
+    const auto [version, place] = vm.table.get(page);
+    const ByteView record = ByteView(image).substr(place.offset(), place.length());
+    if (vm.cipher.open(page, version, record))
+      local_.append(LocalLog::Writer::cleaner, vm, page, version, record);
+  }
+  co_await index_writer_.durable();
+  co_await index_writer_.durable();  // An emptied extent becomes free one commit later.
 }
 
 Task<> KeptPages::give_up(std::set<ExtentId> extents) {

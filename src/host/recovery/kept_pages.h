@@ -5,7 +5,7 @@
 // loop may use this.
 #pragma once
 
-#include "host/index/index_writer.h"
+#include "host/store/local_log.h"
 
 namespace tierswap {
 
@@ -32,22 +32,28 @@ enum class Outcome : uint8_t { wins, loses, stays };
 Task<> settle_contenders(IndexWriter& index_writer, VmState& vm,
                          std::function<Outcome(const Contender&)> judge);
 
-// Gives up those that the rest of the recovery leaves no place for.
+// Makes room beside them for the index of the pool's pages.
 class KeptPages {
  public:
-  KeptPages(Index& index, IndexWriter& index_writer) : index_(index), index_writer_(index_writer) {}
+  KeptPages(const Journal& journal, Index& index, IndexWriter& index_writer, LocalLog& local)
+      : journal_(journal), index_(index), index_writer_(index_writer), local_(local) {}
 
   // The extents that must be emptied before the index takes so many more pool pages. In all those
   // may be far more than this disk had.
-  std::set<ExtentId> surplus_extents(const Journal& journal, uint64_t nvm_bytes,
-                                     uint64_t pool_pages) const;
+  std::set<ExtentId> surplus_extents(uint64_t pool_pages) const;
+  // Moves records together until no such extent is left, or that gains nothing more.
+  Task<> compact(uint64_t pool_pages);
   Task<> give_up(std::set<ExtentId> extents);
 
  private:
   Task<> give_up(VmState& vm, const std::set<ExtentId>& extents);
+  std::map<ExtentId, std::vector<PageRef>> choose_to_evacuate(size_t extents_wanted);
+  Task<> evacuate(ExtentId extent, const std::vector<PageRef>& pages);
 
+  const Journal& journal_;
   Index& index_;
   IndexWriter& index_writer_;
+  LocalLog& local_;
 };
 
 }  // namespace tierswap

@@ -145,6 +145,8 @@ Task<> Recovery::run() {
     co_await loop_.halt(fits.error().message);
   }
   co_await add_segments(catalog, std::move(change));
+  // This comes first, since a contender cannot move.
+  if (heir_.has_living_guests) co_await kept_.compact(count_current(catalog.segments()));
 
   wait_.set("the pool, to list its pages after losing its disk");
   co_await adopt_all({catalog.segments().begin(), catalog.segments().end()});
@@ -292,11 +294,11 @@ Task<> Recovery::adopt_all(Listed segments) {
 // This order is about no pool page, so the segments are still spared.
 Task<> Recovery::make_journal_room(uint64_t pool_pages,
                                    std::span<const pb::Catalog::Segment> unadopted) {
-  std::set<ExtentId> surplus = kept_.surplus_extents(journal_, nvm_bytes_, pool_pages);
+  std::set<ExtentId> surplus = kept_.surplus_extents(pool_pages);
   if (!surplus.empty() && !std::exchange(has_displaced_, true)) {
     for (size_t first = 0; first < unadopted.size(); first += tuning::kSummariesPerBatch)
       co_await adopt_batch(batch_at(unadopted, first), Pass::displacing);
-    surplus = kept_.surplus_extents(journal_, nvm_bytes_, pool_pages);
+    surplus = kept_.surplus_extents(pool_pages);
   }
   if (surplus.empty()) co_return;
   if (!std::exchange(may_give_up_kept_pages_, true)) {
@@ -362,8 +364,9 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed, Pass pass) {
     if ((std::to_underlying(entry.version) & kHeldVersionBit) != 0) reserve_for_root(ref.vm);
     copies.emplace_back(ref, entry);
   }
-  if (!has_index_ && heir_.has_living_guests)
-    co_await spare_intact_twins(decode(listed.name()), copies);
+  if (!has_index_ && heir_.has_living_guests &&
+      !co_await spare_intact_twins(decode(listed.name()), copies))
+    co_return false;
   for (const auto& [ref, copy] : copies) {
     VmState& vm = *index_.find(ref.vm);
     if (vm.table.is_busy(ref.page)) continue;
@@ -372,9 +375,9 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed, Pass pass) {
   co_return true;
 }
 
-// A kept page's *twin* is a pool copy of the same version. This removes from `copies` each twin
-// that cannot be read while its kept page can.
-Task<> Recovery::spare_intact_twins(Serial segment, std::vector<Copy>& copies) {
+// A kept page's *twin* is a pool copy of the same version. This removes from `copies` each damaged
+// twin of an intact page. It returns false if the pool has not answered.
+Task<bool> Recovery::spare_intact_twins(Serial segment, std::vector<Copy>& copies) {
   const auto kept_of = [this](PageRef ref) { return index_.find(ref.vm)->table.get(ref.page); };
   std::map<PageRef, PageEntry> unread;
   uint32_t begin = UINT32_MAX;
@@ -387,7 +390,7 @@ Task<> Recovery::spare_intact_twins(Serial segment, std::vector<Copy>& copies) {
     begin = std::min(begin, copy.location.offset());
     end = std::max(end, copy.location.offset() + copy.location.length());
   }
-  if (unread.empty()) co_return;
+  if (unread.empty()) co_return true;
   const auto accept = [&](ByteView records, Serial) {
     std::erase_if(unread, [&](const auto& twin) {
       const auto& [ref, copy] = twin;
@@ -397,13 +400,15 @@ Task<> Recovery::spare_intact_twins(Serial segment, std::vector<Copy>& copies) {
     });
     return unread.empty();
   };
-  std::ignore = co_await reader_.read({segment, begin, end - begin, accept},
-                                      loop_.now() + tuning::kMaxRecoveryCallTimeout);
+  const Result<> read = co_await reader_.read({segment, begin, end - begin, accept},
+                                              loop_.now() + tuning::kMaxRecoveryCallTimeout);
+  if (failed_with(read, Code::unreachable)) co_return false;
   std::set<PageRef> intact;
   for (const auto& [ref, copy] : unread) {
     if (co_await reads_right(index_, local_, ref, kept_of(ref))) intact.insert(ref);
   }
   std::erase_if(copies, [&](const Copy& copy) { return intact.contains(copy.first); });
+  co_return true;
 }
 
 void Recovery::take_moved_page(VmState& vm, PageNo page, PageEntry copy) {

@@ -63,7 +63,7 @@ class Recovery {
   Task<std::vector<bool>> adopt_batch(std::span<const pb::Catalog::Segment> segments, Pass pass);
   Task<bool> adopt(const pb::Catalog::Segment& listed, Pass pass);
   Task<Result<Summary>> read_listed(const pb::Catalog::Segment& listed);
-  Task<> spare_intact_twins(Serial segment, std::vector<Copy>& copies);
+  Task<bool> spare_intact_twins(Serial segment, std::vector<Copy>& copies);
   void take_moved_page(VmState& vm, PageNo page, PageEntry copy);
   void take_pool_page(VmState& vm, PageNo page, PageEntry copy, Pass pass);
   bool has_listed_slots(const Summary& summary, const pb::Catalog::Segment& listed) const;
@@ -83,7 +83,7 @@ class Recovery {
   Index& index_;
   IndexWriter& index_writer_;
   LocalLog& local_;
-  KeptPages kept_{index_, index_writer_};
+  KeptPages kept_{journal_, index_, index_writer_, local_};
   PoolReader reader_;
   StartWait& wait_;
   Duration call_timeout_;

@@ -33,7 +33,9 @@ bool GuestClaims::accept(GuestClaim noted) {
     has_refused_ = has_claim || state_.has_pages() || writer_.has_listed_pages(state_.id());
     is_awaited_ = has_refused_;
     if (has_refused_) return false;
-    make_next_guest();
+    // One that counts on no swap-out keeps its id, which another disk may know it by.
+    is_signed&& noted.swap_outs == 0 ? index_writer_.set_guest(state_, {noted.guest})
+                                     : make_next_guest();
   }
   state_.guest_mark = state_.pending_guest.mark();
   state_.is_disowned = false;
@@ -83,10 +85,10 @@ void GuestClaims::before_free(PageRange pages) {
 // versions do, they start at a random point in each run: another copy of this disk may have gone on
 // from the same mark.
 void GuestClaims::make_next_guest() {
-  const bool counts_on = std::exchange(has_made_a_guest_, true);
   const uint64_t random = loop_.random();
-  const uint32_t mark = (counts_on ? state_.pending_guest.mark() + 2 : random) | 1;
-  index_writer_.set_guest(state_, {.id = VmState::Guest::kWholeId | random >> 32 << 32 | mark});
+  last_mark_ = (last_mark_ != 0 ? last_mark_ + 2 : random) | 1;
+  index_writer_.set_guest(state_,
+                          {.id = VmState::Guest::kWholeId | random >> 32 << 32 | last_mark_});
 }
 
 }  // namespace tierswap

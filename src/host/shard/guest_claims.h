@@ -35,7 +35,7 @@ class GuestClaims {
   VmState& state_;
   IndexWriter& index_writer_;
   PageWriter& writer_;
-  bool has_made_a_guest_ = false;
+  uint32_t last_mark_ = 0;  // That this run has issued.
   uint64_t signature_ = 0;
   uint64_t accepted_swap_outs_ = 0;  // What the guest had noted, which no claim may take from it.
   bool has_refused_ = false;

@@ -33,17 +33,6 @@ void forget_old_pages(Index& index, const IndexWriter& index_writer,
   }
 }
 
-std::set<Serial> find_known_segments(Index& index, const pb::Catalog& catalog) {
-  std::set<Serial> known;
-  // A recovery that was cut short has added the segments, but not their pages.
-  if (index.start_state().recovering()) return known;
-  for (const pb::Catalog::Segment& listed : catalog.segments()) {
-    const Segment* own = index.segments().find(decode(listed.name()));
-    if (own && own->generation >= decode(listed.generation())) known.insert(own->name);
-  }
-  return known;
-}
-
 std::partial_ordering order_of(Version one, Version other) {
   const uint64_t first = std::to_underlying(one) % kHeldVersionBit;
   const uint64_t second = std::to_underlying(other) % kHeldVersionBit;

@@ -15,10 +15,6 @@ void forget_old_pages(Index& index, const IndexWriter& index_writer,
                       const std::vector<pb::VmSpec>& vms, const pb::Catalog& catalog,
                       pb::HostChange& change);
 
-// The catalog's segments that have taken no page since this disk's last commit. A local page is
-// newer than another version of it in one of those.
-std::set<Serial> find_known_segments(Index& index, const pb::Catalog& catalog);
-
 // How two versions of one VM's page were issued. Each run of the daemon counts up from a random
 // point, so only those of one run have an order.
 std::partial_ordering order_of(Version one, Version other);

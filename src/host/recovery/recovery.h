@@ -22,9 +22,8 @@ struct Inheritance {
   // Only for a recovery.
   pb::Manifest manifest;
   Serial manifest_number;
-  std::vector<pb::VmSpec> vms;      // Removed ones included.
-  std::set<Serial> known_segments;  // See find_known_segments().
-  bool has_living_guests = false;   // No reboot or move has ended them.
+  std::vector<pb::VmSpec> vms;     // Removed ones included.
+  bool has_living_guests = false;  // No reboot or move has ended them.
 
   std::vector<pb::VmSpec> living_vms() const;
 };

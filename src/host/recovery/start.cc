@@ -376,7 +376,6 @@ Task<bool> Start::inherit(const Evidence& evidence, StartPlan& plan) {
   if (plan.verdict.action != Action::recover) co_return true;
 
   heir.has_living_guests = !plan.verdict.follows_other_boot;
-  heir.known_segments = find_known_segments(index_, heir.catalog);
   for (const auto& [node, sealed] : survey_.manifests()) {
     auto manifest = open_manifest(owner_.secret, owner_.id, sealed);
     if (!manifest || decode(sealed.number()) <= heir.manifest_number) continue;

@@ -355,6 +355,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [1883 Judges that can fail](1883-judges-that-can-fail.md) | An excuse follows from the injected faults |
 | [1935 What can end a daemon](1935-what-can-end-a-daemon-or-hang-a-command.md) | A survey of failing system calls, and of commands beside silent nodes |
 | [2300 Eighteen contradictions](2300-eighteen-contradictions.md) | The stronger promise stays wherever a right answer allows it |
+| [2400 The guest chooses among an old disk's pages](2400-the-guest-chooses.md) | A recovery keeps both copies of a page that it cannot order |
 | [2423 The count of references, reviewed](2423-the-count-of-references-reviewed.md) | The program passes only a page that it has identified and counted |
 | [2522 What is kept for earlier releases](2522-what-is-kept-for-earlier-releases.md) | What 0.3.0 lacks, and which code only served old programs |
 

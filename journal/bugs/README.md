@@ -555,7 +555,7 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N1956](1956-n1956-a-late-rate-undoes-a-change.md) | A domain's late swap rate undoes a later change | Fixed |
 | [N1957](1957-n1957-a-restart-beside-a-stopped-guest-hangs.md) | A guest that restarts beside a stopped one gets no memory | Fixed |
 | [N1970](1970-n1970-a-second-recovery-prefers-stale-pages.md) | A recovery that begins again prefers stale local pages | Fixed |
-| [N1971](1971-n1971-demoted-stale-pages-displace-current-ones.md) | An old disk's stale pages displace the right disk's | Open |
+| [N1971](1971-n1971-demoted-stale-pages-displace-current-ones.md) | An old disk's stale pages displace the right disk's | Fixed |
 | [N1972](1972-n1972-keeping-pages-counts-as-a-change.md) | Keeping pages on an old disk counts as a change | Fixed |
 | [N1973](1973-n1973-damaged-pool-pages-cost-kept-ones.md) | Damaged pool pages cost a guest its kept pages | Fixed |
 | [N1974](1974-n1974-a-lower-quota-costs-needed-pages.md) | A lower quota costs kept pages that the guest needs | Fixed |
@@ -611,8 +611,8 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N2142](2142-n2142-a-test-reads-the-room-too-early.md) | A test reads a host's room before its cluster has settled | Fixed |
 | [N2200](2200-n2200-etcd-breaks-off-a-large-answer.md) | etcd breaks off a large answer, and a test fails | Fixed |
 | [N2220](2220-n2220-an-exact-clone-frees-the-originals-pages.md) | An exact clone deletes the pool pages of the original's guests | Fixed |
-| [N2221](2221-n2221-a-damaged-pool-copy-displaces-an-intact-one.md) | A damaged pool copy displaces an old disk's intact one | Open |
-| [N2222](2222-n2222-damaged-pool-pages-hold-up-a-recovery.md) | Damaged pool pages hold up a whole recovery | Open |
+| [N2221](2221-n2221-a-damaged-pool-copy-displaces-an-intact-one.md) | A damaged pool copy displaces an old disk's intact one | Fixed |
+| [N2222](2222-n2222-damaged-pool-pages-hold-up-a-recovery.md) | Damaged pool pages hold up a whole recovery | Fixed |
 | [N2240](2240-n2240-an-unplugged-dimms-pager-changes-the-next.md) | An unplugged DIMM's pager can still change the next one | Fixed |
 | [N2241](2241-n2241-a-domain-of-the-first-release-loses-its-limits.md) | A domain that 0.1.0 started loses its limits | Fixed |
 | [N2242](2242-n2242-a-refused-boot-leaves-its-swap-rate.md) | A refused boot leaves its swap rate on an operator's VM | Open |
@@ -627,6 +627,11 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N2301](2301-n2301-two-planted-bugs-had-become-harmless.md) | Two planted bugs had become harmless | Fixed |
 | [N2302](2302-n2302-six-seeds-that-are-not-traced.md) | Six failing seeds that are not traced | Open |
 | [N2303](2303-n2303-a-tight-pool-loses-a-node.md) | Guests wait for seconds when a tight pool loses a node | Open |
+| [N2401](2401-n2401-an-old-disk-that-passes-for-current-costs-every-page.md) | An old disk that passes for current costs a guest every page | Fixed |
+| [N2402](2402-n2402-a-vm-that-only-its-disk-knows-to-be-memory.md) | A VM that only its disk knows to be memory keeps no page | Fixed |
+| [N2403](2403-n2403-a-stopped-guests-contenders-fill-the-disk.md) | A stopped guest's contenders fill the disk | Open |
+| [N2404](2404-n2404-a-slow-pool-costs-kept-pages.md) | A slow pool costs a guest its kept pages | Fixed |
+| [N2405](2405-n2405-kept-pages-go-before-the-pool-displaces-others.md) | Kept pages go before the pool has displaced others | Fixed |
 | [N2440](2440-n2440-a-live-update-gives-a-guest-blank-ram.md) | A live update gives a paged guest blank RAM | Fixed |
 | [N2441](2441-n2441-addresses-of-paged-memory-are-used-twice.md) | Addresses of paged memory are used twice | Fixed |
 | [N2442](2442-n2442-a-loan-gets-a-guest-killed-by-its-cgroup.md) | A loan gets a guest killed by its cgroup | Fixed |

@@ -34,8 +34,11 @@ bool GuestClaims::accept(GuestClaim noted) {
     is_awaited_ = has_refused_;
     if (has_refused_) return false;
     // One that counts on no swap-out keeps its id, which another disk may know it by.
-    is_signed&& noted.swap_outs == 0 ? index_writer_.set_guest(state_, {noted.guest})
-                                     : make_next_guest();
+    if (is_signed && noted.swap_outs == 0) {
+      index_writer_.set_guest(state_, {noted.guest});
+    } else {
+      make_next_guest();
+    }
   }
   state_.guest_mark = state_.pending_guest.mark();
   state_.is_disowned = false;

@@ -35,6 +35,9 @@ Result<> place_by_own_policy(const Mapping& memory) {
   std::array<unsigned long, kMaxNodes / 64> nodes{};
   int mode = MPOL_DEFAULT;
   ::syscall(SYS_get_mempolicy, &mode, nodes.data(), kMaxNodes + 1, nullptr, 0L);
+  // A loan may be more than those nodes have, and Linux kills a process for a strict policy.
+  if ((mode & ~MPOL_MODE_FLAGS) == MPOL_BIND)
+    mode = MPOL_PREFERRED_MANY | (mode & (MPOL_F_STATIC_NODES | MPOL_F_RELATIVE_NODES));
   if (mode == MPOL_DEFAULT || ::syscall(SYS_mbind, memory.address(), memory.bytes().size(),
                                         long{mode}, nodes.data(), kMaxNodes + 1, 0L) == 0)
     return {};

@@ -26,7 +26,7 @@ TEST_F(GuestPolicy, ThatOfNumactlPlacesEveryPage) {
       char* address = &guest_->bytes()[page % kPages * kPageSize];
       int policy = -1;
       ::syscall(SYS_get_mempolicy, &policy, nullptr, 0L, address, long{MPOL_F_ADDR});
-      ASSERT_EQ(policy, MPOL_BIND);
+      ASSERT_EQ(policy, MPOL_PREFERRED_MANY);
       const int found = node_at(address);
       ASSERT_TRUE(found == node || found < 0) << "page " << page << " is on node " << found;
     }

@@ -351,7 +351,8 @@ Result<> LinuxGuestMemory::fill(PageNo first, ByteView contents, bool is_protect
   });
   if (Result<> whole = check_notes(); !whole) return whole;
   announce(pages);
-  const ThreadPolicy confined(ThreadPolicy::Kind::bind, cpuset_.confining_nodes());
+  // A loan may be more than those nodes have, and Linux kills a process for a strict policy.
+  const ThreadPolicy confined(ThreadPolicy::Kind::prefer_any, cpuset_.confining_nodes());
   return faults_.copy(first, contents, is_protected);
 }
 

@@ -1,6 +1,5 @@
 #include "host/pager/numa.h"
 
-#include <linux/mempolicy.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -51,7 +50,7 @@ ThreadPolicy::ThreadPolicy(Kind kind, const NodeSet& nodes) {
   is_set_ =
       nodes.any() &&
       ::syscall(SYS_get_mempolicy, &former_mode_, &former_nodes_, kMaskLength, nullptr, 0L) == 0 &&
-      set_policy(kind == Kind::bind ? MPOL_BIND : MPOL_PREFERRED, nodes);
+      set_policy(static_cast<int>(kind), nodes);
 }
 
 ThreadPolicy::~ThreadPolicy() {

@@ -1,6 +1,8 @@
 // Linux's calls for NUMA memory. Any thread may make them.
 #pragma once
 
+#include <linux/mempolicy.h>
+
 #include <bitset>
 #include <cstdint>
 #include <span>
@@ -27,7 +29,11 @@ bool move_to_new_frames(std::span<char> bytes);
 // policy of its own. With no nodes it does nothing.
 class ThreadPolicy {
  public:
-  enum class Kind : uint8_t { bind, prefer };
+  enum class Kind : uint8_t {
+    bind = MPOL_BIND,
+    prefer = MPOL_PREFERRED,
+    prefer_any = MPOL_PREFERRED_MANY
+  };
 
   ThreadPolicy(Kind kind, const NodeSet& nodes);
   ThreadPolicy(const ThreadPolicy&) = delete;

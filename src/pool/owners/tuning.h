@@ -36,8 +36,8 @@ constexpr Duration kRetiredHostCheckInterval = 100ms;
 // therefore about how long a ping or a catalog waits behind uploads.
 constexpr Duration kUploadWindowTime = 50ms;
 // A node's windows add up to at least this, so that slow syncs or a long round trip do not close
-// them. An empty window takes one upload of any size.
-constexpr uint64_t kMinUploadWindowBytes = 1 * kMiB;
+// them. An empty window takes one upload of any size. With less, disks idle: see journal/2543.
+constexpr uint64_t kMinUploadWindowBytes = 1536 * kKiB;
 // No window is larger, and puts wait in the node while this much is being relayed to their partner.
 // A connection is closed once it has twice as much unsent.
 constexpr uint64_t kMaxUploadWindowBytes = 32 * kMiB;

@@ -80,9 +80,9 @@ struct Guard {
   Fd file;
 };
 
-// Once the guest is loaded only a loss counts, since QEMU itself refuses a copy that is incomplete,
-// and tells libvirt why.
-Result<> check_guard(const Guard& guard, bool is_loaded) {
+// While the guest is loaded and not yet resumed, an incomplete copy is left to QEMU, which refuses
+// it and tells libvirt why. But it does so only once, and obeys the next order to resume.
+Result<> check_guard(const Guard& guard, bool is_left_to_qemu) {
   // A daemon that has lost its disk says so in the guards before it serves.
   const Result<> serves = await_host(std::filesystem::path(guard.socket).parent_path());
   if (!serves) return serves;
@@ -93,7 +93,7 @@ Result<> check_guard(const Guard& guard, bool is_loaded) {
       file.st_nlink == 0) {
     return fail(Code::lost, "this host has lost pages that it was sent");
   }
-  if (is_loaded || *state == attach::CopyState::complete) return {};
+  if (is_left_to_qemu || *state == attach::CopyState::complete) return {};
   return fail(Code::conflict, "the swap disk was not copied");
 }
 
@@ -175,7 +175,7 @@ class Watcher {
 
   void follow(Json& message) {
     if (message["event"] == "RESUME") {
-      must_check_ = is_loaded_ = is_over_ = true;
+      must_check_ = is_resuming_ = is_over_ = true;
     } else if (message["event"] == "MIGRATION" && message["data"]["status"] == "active") {
       must_check_ = true;
     } else if (message["event"] == "MIGRATION" && message["data"]["status"] == "completed") {
@@ -193,7 +193,8 @@ class Watcher {
   // Tells the user why not.
   bool may_go_on() const {
     return std::ranges::all_of(guards_, [this](const Guard& guard) {
-      const Result<> checked = loss_ ? std::unexpected(*loss_) : check_guard(guard, is_loaded_);
+      const Result<> checked =
+          loss_ ? std::unexpected(*loss_) : check_guard(guard, is_loaded_ && !is_resuming_);
       if (!checked)
         tell_user("tierswap: {}, so the guest cannot run here\n", checked.error().message);
       return checked.has_value();
@@ -221,6 +222,7 @@ class Watcher {
   Clock::time_point next_reminder_;  // At once, since a swap disk is copied before any event.
   bool must_check_ = false;          // Before QEMU goes on.
   bool is_loaded_ = false;
+  bool is_resuming_ = false;
   bool is_over_ = false;
 };
 

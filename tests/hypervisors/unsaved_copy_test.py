@@ -38,15 +38,35 @@ class UnsavedCopy(BareGuestTest):
         self.cluster.kill(*away)
         return away
 
-    def test_the_copy_fails_and_does_not_wait(self) -> None:
+    def write_until_the_copy_fails(self) -> None:
         def has_failed_after_a_write() -> bool:
             self.source.monitor("human-monitor-command", **{"command-line": 'qemu-io top "write -q -P 7 0 4k"'})
             return "error" in self.job()
 
-        self.cut_target_off()
         failing = in_background(lambda: wait_until(has_failed_after_a_write, "the copy to fail"))
         wait_until(failing.done, "the copy to fail")
         failing.result()
+
+    def migrate(self) -> None:
+        stream = f"unix:{self.cluster.scratch}/stream"
+        self.target.monitor("migrate-incoming", uri=stream)
+        self.source.monitor("migrate", uri=stream)
+        wait_until(lambda: self.target.monitor("query-status")["status"] != "inmigrate", "the guest to arrive")
+
+    def test_the_copy_fails_and_does_not_wait(self) -> None:
+        self.cut_target_off()
+        self.write_until_the_copy_fails()
+
+    def test_a_guest_is_not_resumed_on_a_copy_that_has_missed_a_write(self) -> None:
+        """Its manager asks for no events, and ignores both the mirror's error and QEMU's refusal of the guard."""
+        away = self.cut_target_off()
+        self.write_until_the_copy_fails()
+        self.cluster.restart(*away)
+        self.migrate()
+        with self.assertRaisesRegex(AssertionError, "the swap disk was not copied, so the guest cannot run here"):
+            for _ in range(2):
+                self.target.ask("cont")
+            self.target.monitor("query-status")
 
     def test_once_the_guest_has_arrived_its_writes_wait(self) -> None:
         self.check_writes_wait(after_arrival=lambda: None)
@@ -63,10 +83,7 @@ class UnsavedCopy(BareGuestTest):
         tool = self.enterContext(NbdClient(self.cluster.add_vm("plain")))
         self.source.monitor("block-job-cancel", device="move")
         wait_until(lambda: self.job()["status"] == "concluded", "the copy to end")
-        stream = f"unix:{self.cluster.scratch}/stream"
-        self.target.monitor("migrate-incoming", uri=stream)
-        self.source.monitor("migrate", uri=stream)
-        wait_until(lambda: self.target.monitor("query-status")["status"] != "inmigrate", "the guest to arrive")
+        self.migrate()
         self.target.monitor("cont")
         after_arrival()
         guest = self.enterContext(NbdClient(f"nbd+unix:///?socket={self.export}"))

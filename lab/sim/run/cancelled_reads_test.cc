@@ -1,4 +1,4 @@
-// A swap disk cancels a read that takes 2 s, and starts it again later.
+// Reads that outlast a timeout. A swap disk cancels one that is stuck, and starts it again later.
 #include <gtest/gtest.h>
 
 #include "sim/run/test_script.h"
@@ -62,6 +62,26 @@ TEST(CancelledPoolReads, DoNotHoldUpALaterOne) {
   const Time began = script.host.computer().process.now();
   ASSERT_TRUE(script.world.run(script.vm().space()->swap_in(pages[0], Need::read)));
   EXPECT_LT(script.host.computer().process.now() - began, 10s) << "it waits behind cancelled reads";
+}
+
+TEST(SlowPoolReads, AreAnsweredNearlyAtThePaceOfTheDrives) {
+  constexpr size_t kReadsPerSecond = 5;
+  Script script;
+  script.world.run_for(15s);
+  const std::vector<PageNo> pages = script.pages_where(&PageLocation::in_pool);
+  for (PoolServer* server : script.cluster.pool())
+    server->computer().disk.reading.bytes_per_second = kReadsPerSecond * kPageSize;
+  size_t answered = 0;
+  Scope readers;
+  for (const PageNo page : pages) {
+    readers.spawn([](Script& run, PageNo wanted, size_t& count) -> Task<> {
+      if (co_await run.vm().space()->swap_in(wanted, Need::read)) ++count;
+    }(script, page, answered));
+  }
+  const Duration least = 1s * pages.size() / (kReadsPerSecond * script.cluster.pool().size());
+  ASSERT_GT(least, 20s) << "the queue must outlast every timeout";
+  script.world.run_for(least * 6 / 5);
+  EXPECT_EQ(answered, pages.size());
 }
 
 }  // namespace

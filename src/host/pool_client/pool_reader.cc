@@ -72,11 +72,11 @@ Task<Result<>> PoolReader::read(Wanted wanted, Time deadline) {
   }
   while (!search.found) {
     if (!segments_.find(name) || !search.wanted.is_live()) co_return fail(Code::not_found);
-    // A read that is given up still takes its time on a slow link, and would be asked for again.
-    // So would a page whose drives are slow to fail, and its attempts would never add up.
+    // A read that is given up still takes its time on a slow link or drive, and would be asked for
+    // again. So would a page whose drives are slow to fail, and its attempts would never add up.
     const bool is_failing = search.wanted.if_damaged == Code::corrupt &&
                             !search.wanted.is_uncached && !search.had_bad_copy.empty();
-    if (loop_.now() >= deadline && !is_failing &&
+    if (loop_.now() >= deadline && !is_failing && !is_queued(search) &&
         std::ranges::none_of(search.awaited, &Peer::is_making_progress))
       co_return fail(Code::unreachable, "the pool does not answer");
     for (const Link& link : links_.all()) ask(search, link);
@@ -88,6 +88,14 @@ Task<Result<>> PoolReader::read(Wanted wanted, Time deadline) {
   co_return {};
 }
 
+// Whether it waits for a node that keeps answering other reads. A check is given up even so.
+bool PoolReader::is_queued(const Search& search) const {
+  return !search.wanted.is_uncached && std::ranges::any_of(links_.all(), [&](const Link& link) {
+    return search.awaited.contains(&search.peer_of(link)) &&
+           search.lane.is_at_work(link, loop_.now());
+  });
+}
+
 DirectPeer::Wait PoolReader::start_direct_read(PageLocation location) const {
   const auto [name, holders] = segments_.address_from_any_thread(location.segment());
   return links_.start_direct_call(holders,
@@ -95,8 +103,13 @@ DirectPeer::Wait PoolReader::start_direct_read(PageLocation location) const {
 }
 
 Duration PoolReader::Lane::backlog(const Link& link, Time now) {
-  const std::list<Time>& asked = unanswered[link->id()];
-  return asked.empty() ? 0s : now - asked.front();
+  const std::multiset<Time>& asked = unanswered[link->id()];
+  return asked.empty() ? 0s : now - *asked.begin();
+}
+
+bool PoolReader::Lane::is_at_work(const Link& link, Time now) const {
+  const auto last = last_read.find(link->id());
+  return last != last_read.end() && now < last->second + tuning::kPoolReadTimeout;
 }
 
 std::vector<Link> PoolReader::likely_holders(Serial name, Lane& lane) const {
@@ -138,9 +151,8 @@ Task<> PoolReader::ask_loop(Search& search, Link link) {
   for (const PoolNodeId id = link->id(); link && !search.found; link = links_.find(id)) {
     const Time asked = loop_.now();
     search.awaited.insert(&search.peer_of(link));
-    const Promise<pb::Reply> answered;
-    scope_.spawn(call(search.lane, link, read_request(wanted, has_given_bytes), answered));
-    const pb::Reply reply = co_await answered.future();
+    const pb::Reply reply =
+        co_await await_turn(search.lane, link, read_request(wanted, has_given_bytes));
     search.awaited.erase(&search.peer_of(link));
     has_given_bytes |= outcome(reply).has_value();
     if (outcome(reply)) search.lane.hedge_delay.note_answer(loop_.now() - asked);
@@ -157,13 +169,29 @@ Task<> PoolReader::ask_loop(Search& search, Link link) {
   }
 }
 
+// A call that times out while the node answers others is still in its queue, and the next one joins
+// it there. If that counted as a failure, every holder's drive would come to read every page.
+Task<pb::Reply> PoolReader::await_turn(Lane& lane, Link link, pb::Request request) {
+  for (const Time first_asked = loop_.now();;) {
+    const Time asked = loop_.now();
+    const Promise<pb::Reply> answered;
+    scope_.spawn(call(lane, link, request, first_asked, answered));
+    pb::Reply reply = co_await answered.future();
+    if (!failed_with(outcome(reply), Code::unreachable) ||
+        loop_.now() < asked + tuning::kPoolReadTimeout || !lane.is_at_work(link, loop_.now()))
+      co_return reply;
+  }
+}
+
 // It outlives the search, since a read that another node has answered is still in this one's queue.
-Task<> PoolReader::call(Lane& lane, Link link, pb::Request request, Promise<pb::Reply> answered) {
-  std::list<Time>& unanswered = lane.unanswered[link->id()];
-  const auto asked = unanswered.insert(unanswered.end(), loop_.now());
+Task<> PoolReader::call(Lane& lane, Link link, pb::Request request, Time first_asked,
+                        Promise<pb::Reply> answered) {
+  std::multiset<Time>& unanswered = lane.unanswered[link->id()];
+  const auto asked = unanswered.insert(unanswered.end(), first_asked);
   pb::Reply reply =
       co_await links_.call(link, lane.connection, std::move(request), tuning::kPoolReadTimeout);
   unanswered.erase(asked);
+  if (outcome(reply)) lane.last_read[link->id()] = loop_.now();
   answered.set(std::move(reply));
 }
 

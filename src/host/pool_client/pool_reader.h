@@ -7,6 +7,8 @@
 // slow node, and add nothing to the load when all nodes are slow (journal/458).
 #pragma once
 
+#include <set>
+
 #include "host/pool_client/pool_links.h"
 #include "host/pool_client/tuning.h"
 #include "io/adaptive_timeout.h"
@@ -44,8 +46,8 @@ class PoolReader {
       : loop_(loop), links_(links), segments_(segments), corrupt_reads_(corrupt_reads) {}
 
   // Fails with `lost` only when every member has checked its disk and denied having the bytes, more
-  // than once; with `unreachable` at the deadline; and with `not_found` if the segment is retired,
-  // or the record dies, meanwhile.
+  // than once; with `unreachable` at the deadline, unless it is only slow; and with `not_found` if
+  // the segment is retired, or the record dies, meanwhile.
   Task<Result<>> read(Wanted wanted, Time deadline);
 
   const SlotKey& slot_key() const { return links_.slot_key(); }
@@ -72,17 +74,22 @@ class PoolReader {
   // The reads that share a kind of connection, and so take about as long.
   struct Lane {
     Duration backlog(const Link& link, Time now);
+    bool is_at_work(const Link& link, Time now) const;  // It has lately answered with bytes.
 
     Peer PoolLink::* connection;
     AdaptiveTimeout hedge_delay{tuning::kMinPoolReadHedgeDelay, tuning::kMaxPoolReadHedgeDelay};
-    std::map<PoolNodeId, std::list<Time>> unanswered;  // When each was asked for, oldest first.
+    std::map<PoolNodeId, std::multiset<Time>> unanswered;  // When each was first asked for.
+    std::map<PoolNodeId, Time> last_read;                  // When it last answered with bytes.
   };
 
   std::vector<Link> likely_holders(Serial name, Lane& lane) const;
+  bool is_queued(const Search& search) const;
   bool is_worth_asking(const Search& search, const Link& link) const;
   void ask(Search& search, const Link& link);
   Task<> ask_loop(Search& search, Link link);
-  Task<> call(Lane& lane, Link link, pb::Request request, Promise<pb::Reply> answered);
+  Task<pb::Reply> await_turn(Lane& lane, Link link, pb::Request request);
+  Task<> call(Lane& lane, Link link, pb::Request request, Time first_asked,
+              Promise<pb::Reply> answered);
   bool accepts(const Wanted& wanted, const pb::Reply& reply) const;
   Task<bool> try_variants(Search& search, Link link);
   void note_failure(Search& search, const Link& link, const pb::Reply& reply);

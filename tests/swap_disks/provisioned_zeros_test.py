@@ -1,0 +1,24 @@
+"""NBD demands that a range which was zeroed with NO_HOLE has room for later writes."""
+
+import os
+import unittest
+
+from tests.harness.cluster import Cluster
+from tests.harness.known_bugs import known_bug
+from tests.harness.nbd_client import WRITE_ZEROES, NbdClient
+
+MIB = 1 << 20
+NO_HOLE = 2
+
+
+class ProvisionedZeros(unittest.TestCase):
+    @known_bug("N2482", "the range has no room")
+    def test_they_are_refused_or_leave_room_for_a_write(self) -> None:
+        cluster = self.enterContext(Cluster(hosts=1, pool_nodes=2, etcd_nodes=1))
+        disk = self.enterContext(NbdClient(cluster.add_vm("thin", size="2MiB", quota="1MiB")))
+        if disk.ask(WRITE_ZEROES, 0, 2 * MIB, flags=NO_HOLE) == 0:
+            self.assertEqual(disk.write(0, os.urandom(2 * MIB)), 0, "the range has no room")
+
+
+if __name__ == "__main__":
+    unittest.main()

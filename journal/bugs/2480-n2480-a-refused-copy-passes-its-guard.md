@@ -17,7 +17,7 @@ Until the guest has arrived, a refused change takes its range out of the copy, a
 ## Test
 
 `NbdExportTest.ACompleteCopyIsIncompleteAgainAfterARefusalUntilItsGuestHasArrived`, which also restarts the export on both sides of the refusal.
-The tester's script now gets EIO in place of the stale page. Its manager asks for no migration events, and its guest still resumes at the target, as it does with no copy at all. Why QEMU does not refuse the guard there was not traced.
+The tester's script now gets EIO in place of the stale page. Its manager asks for no migration events, and its guest still resumed at the target, which is [N2481](2481-n2481-a-refused-guard-passes-the-second-time.md).
 
 ## Cost
 

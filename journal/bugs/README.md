@@ -642,6 +642,8 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N2421](2421-n2421-the-search-for-pins-moves-pages-off-their-node.md) | The search for pins moves pages off their NUMA node | Fixed |
 | [N2422](2422-n2422-paged-ram-ignores-a-cpuset-and-numactl.md) | Paged RAM ignores a guest's cpuset, and `numactl` | Fixed |
 | [N2480](2480-n2480-a-refused-copy-passes-its-guard.md) | A copy that has missed a write still passes its guard | Fixed |
+| [N2481](2481-n2481-a-refused-guard-passes-the-second-time.md) | QEMU refuses an incomplete copy only once | Fixed |
+| [N2482](2482-n2482-zeros-without-a-hole-reserve-no-room.md) | Zeros without a hole reserve no room | Open |
 | [N2540](2540-n2540-a-sole-member-waits-before-each-answer.md) | A sole etcd member waits 100 ms before each answer | Fixed |
 | [N2541](2541-n2541-leaving-0-2-0-by-a-reboot-needs-an-order.md) | Leaving 0.2.0 by a reboot of every machine needs an order | Open |
 | [N2500](2500-n2500-a-variable-beats-an-option.md) | A variable beats an option | Fixed |

@@ -20,6 +20,10 @@ An enclosure's room is its limit, less a reserve, and less what it holds besides
 
 The machine's free memory could be one more enclosure, around all guests.
 
+## What a tester found
+
+An independent tester (a model) gave two guests under one limit of 230 MB a minimum of 96 MiB each. Both commands succeeded, and Linux then killed one. Two overlapping orders to unpage did the same. The check had counted what the neighbours held, and now counts what they have been promised too.
+
 ## What is left
 
 - A minimum is granted whatever the cgroup says. With `sharing` other than `all`, that is the whole entitlement.

@@ -287,10 +287,11 @@ class Endpoint final : public MemoryEndpoint {
 
   // A guest gets its minimum whatever its cgroups allow, so Linux would kill it.
   Result<> check_cgroups(int64_t minimum) const {
-    const int64_t held = guest_->pager.held_pages();
-    if (minimum <= std::max(held, minimum_of(guest_->memory))) return {};
+    const int64_t own = std::max<int64_t>(guest_->pager.held_pages(), minimum_of(guest_->memory));
+    if (minimum <= own) return {};
     for (const Enclosure& cgroup : guest_->cgroups().value_or(std::vector<Enclosure>())) {
-      const int64_t room = std::max<int64_t>(held + cgroup.limit - cgroup.used, 0);
+      const int64_t spoken_for = cgroup.used + backend_.budget.unused_minimums(cgroup.name);
+      const int64_t room = std::max<int64_t>(own + cgroup.limit - spoken_for, 0);
       if (minimum <= room) continue;
       return fail(Code::conflict, fmt::format("the guest of {} would need {} of memory, and {} has "
                                               "room for {}; raise that cgroup's limit first",

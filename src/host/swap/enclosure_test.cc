@@ -103,6 +103,13 @@ TEST_F(EnclosureTest, TwoGuestsDoNotBothTakeTheSameRoom) {
   EXPECT_GE(held(), 2990);
 }
 
+TEST_F(EnclosureTest, AMinimumThatIsNotYetTakenIsSpokenFor) {
+  start();
+  start().pages = 100;
+  EXPECT_EQ(budget.unused_minimums("slice"), kMinimum - 100);
+  EXPECT_EQ(budget.unused_minimums("other"), 0);
+}
+
 TEST_F(EnclosureTest, ANewGuestGetsItsEntitlementOnceABorrowerHasRepaid) {
   Guest& borrower = start();
   world.run_for(30s);

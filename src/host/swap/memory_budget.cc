@@ -279,6 +279,16 @@ std::vector<MemoryBudget::Membership*> MemoryBudget::within(const std::string& e
   return {found.begin(), found.end()};
 }
 
+int64_t MemoryBudget::unused_minimums(const std::string& enclosure) const {
+  int64_t pages = 0;
+  for (const Membership* member : within(enclosure)) {
+    MemoryShare share;
+    member->user_.describe(share);
+    pages += std::max<int64_t>(share.minimum - member->user_.held(), 0);
+  }
+  return pages;
+}
+
 // What it can be granted before another user in one of its enclosures has given frames up.
 int64_t MemoryBudget::room_left_for(const Membership& member) const {
   int64_t left = INT64_MAX;

@@ -132,6 +132,8 @@ class MemoryBudget {
   void set_cap(uint64_t pages);
   void set_dram(uint64_t pages);  // What the machine has for them. Call it before any guest joins.
   pb::MemoryBudgetStatus status(double stall_target);
+  // How much of their minimums the users within that enclosure have yet to take.
+  int64_t unused_minimums(const std::string& enclosure) const;
   // Whether the members cannot have their entitlements beside guests that have stayed away.
   bool lacks_what_absentees_hold() const;
 

@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <spdlog/spdlog.h>
 #include <algorithm>
 #include <mutex>
 
 #include "base/rare_path.h"
+#include "journal/superblock.h"
 #include "pool/store/changes.h"
 #include "pool/witness/record_ring.h"
 #include "pool/witness/tuning.h"
@@ -15,6 +17,16 @@ namespace {
 
 constexpr uint64_t kFramingBytesPerRecord = 16;  // An upper bound.
 constexpr uint64_t kKeyOfUnusedRing = 0;
+
+// An outage of the whole drive is no damage, and must not make a lost witness.
+Task<Salvaged> read_once_online(Machine machine, uint64_t offset, uint64_t length) {
+  for (Retry retry(machine.loop, tuning::kBootRetry);; co_await retry.wait()) {
+    Salvaged read = co_await salvage(machine.nvm, offset, length, &Nvm::read_uncached);
+    if (read.unreadable.empty() || co_await answers_reads(machine.nvm)) co_return read;
+    if (retry.attempts() == 1)
+      spdlog::warn("its drive fails every read, so the start waits for it");
+  }
+}
 
 // Several records of one host as one. Its size is bounded by the segments that they change.
 class FoldedRecord {
@@ -281,8 +293,8 @@ void RecordLog::use(RecordRing ring, uint64_t first_batch) {
 Task<Salvaged> RecordLog::read_ring(const pb::PoolChange::RecordLog& found) {
   Salvaged ring;
   for (const uint32_t extent : found.extents()) {
-    const Salvaged part = co_await salvage(machine_.nvm, journal_.offset_of(ExtentId{extent}),
-                                           journal_.extent_bytes(), &Nvm::read_uncached);
+    const Salvaged part = co_await read_once_online(machine_, journal_.offset_of(ExtentId{extent}),
+                                                    journal_.extent_bytes());
     ring.bytes += part.bytes;
     ring.unreadable.insert(ring.unreadable.end(), part.unreadable.begin(), part.unreadable.end());
   }

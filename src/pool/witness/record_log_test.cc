@@ -91,6 +91,23 @@ TEST_F(LoggedRecord, OutlastsAKillAndAPowerCut) {
   }
 }
 
+TEST_F(LoggedRecord, OutlastsAnOutageOfTheDriveWhileARebootReadsIt) {
+  const uint64_t logged_at = send_to_the_log_alone();
+  node.lose_power();
+  bool has_failed = false;
+  node.disk.on_read = [&](uint64_t offset, uint64_t length) {
+    if (logged_at < offset || logged_at >= offset + length || std::exchange(has_failed, true))
+      return;
+    node.disk.reads_fail = true;
+    pool.world.loop.at(pool.world.now() + 500ms, [&] { node.disk.reads_fail = false; });
+  };
+  pool.start(0);
+  pool.world.run_for(2s);
+  node.disk.on_read = nullptr;
+  EXPECT_GT(node.disk.reads_missed, 0U);
+  EXPECT_TRUE(has_everything());
+}
+
 TEST_F(LoggedRecord, IsShownToASuccessorWhoseFenceThenStopsTheNext) {
   send_to_the_log_alone();
   owner.epoch = make_epoch(2, 0);

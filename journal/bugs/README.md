@@ -657,3 +657,5 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N2462](2462-n2462-a-successor-waits-after-an-old-etcd.md) | A moved host without a pool waits for an order after etcd has gone back | Open |
 | [N2520](2520-n2520-a-node-of-the-third-release-stops-packing.md) | A pool node of 0.3.0 keeps upgraded ones from packing | Fixed |
 | [N2521](2521-n2521-pending-limits-are-dropped-at-the-upgrade.md) | Limits that were pending are dropped at the upgrade | Fixed |
+| [N2544](2544-n2544-an-outage-makes-a-lost-witness.md) | An outage of its drive makes a rebooting witness a lost one | Fixed |
+| [N2545](2545-n2545-a-repeated-change-reports-a-conflict.md) | A repeated change reports a conflict with its own first attempt | Open |

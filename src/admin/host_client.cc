@@ -109,6 +109,7 @@ Task<Result<Json>> HostClient::call(std::string method, std::string target, Json
   const std::string text =
       body.is_null() ? "" : body.dump(-1, ' ', false, Json::error_handler_t::replace);
   const bool is_change = method != "GET";
+  std::string in_doubt;  // Why an attempt has failed that may have taken effect all the same.
   for (Patience patience(*loop_,
                          is_change ? tuning::kAdminChangeRetry : tuning::kAdminConnectRetry);
        ; co_await patience.wait()) {
@@ -118,6 +119,13 @@ Task<Result<Json>> HostClient::call(std::string method, std::string target, Json
     HttpAnswer answer = co_await https_->request(method, *path, text, timeout);
     if (answer.status == 0) answer.body = fmt::format("cannot reach {}: {}", name_, answer.body);
     Result<Json> result = api::outcome(answer);
+    if (failed_with(result, Code::conflict) && !in_doubt.empty()) {
+      co_return fail(Code::conflict, result.error().message +
+                                         ". But this command's earlier attempt may have taken "
+                                         "effect, so look before you repeat it. It ended with: " +
+                                         in_doubt);
+    }
+    if (is_change && answer.sent && !result) in_doubt = result.error().message;
     const bool may_be_under_way = is_change && answer.sent && answer.status == 0;
     if (!failed_with(result, Code::unreachable) || may_be_under_way || patience.is_exhausted())
       co_return result;

@@ -25,8 +25,10 @@ std::vector<BootId> note_boot(const std::filesystem::path& config_file, BootId b
   for (const BootId earlier : boots) lines += fmt::format("{:016x}\n", std::to_underlying(earlier));
   lines += fmt::format("{:016x}\n", std::to_underlying(boot));
   if (const Result<> written = write_file(file, lines); !written) {
-    spdlog::warn("after a reboot, this machine may not be told from a clone of it: {}",
-                 written.error().message);
+    spdlog::warn(
+        "this boot is not listed, so a lost drive will need --take-over, and a clone may pass for "
+        "this machine: {}",
+        written.error().message);
   }
   return boots;
 }

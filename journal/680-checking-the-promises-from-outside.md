@@ -3,7 +3,7 @@
 [The list of promises](../tests/campaign/promises.md) has 109 rows: the 74 of the outside review, 14 that it had missed, and 21 that the documents have promised since. The campaign in `tests/campaign` checks them on real processes, on one machine.
 Its author wrote none of the product. Run it as root with `make campaign SEEDS=FIRST..LAST`. A run takes about three minutes, and a seed repeats the choices but not the timing.
 
-The checks below are in the order in which they were made, and each calls a bug open if it was open then. [The README](../README.md#known-issues) lists those that still are.
+The checks below are in the order in which they were made, and each calls a bug open if it was open then. [The README](../docs/known-issues.md) lists those that still are.
 
 ## Why it was widened
 
@@ -302,7 +302,7 @@ No read was stale or wrong, no page was lost without a cause that the promises a
 The only complaints came from a mistake of the second checker, whose `TMPDIR` did not exist inside the runs, so that the tests' own helpers could not be compiled. The scenes then ended before they had started a node.
 In a first play of `machines_as_processes.py`, 1,841 guests died of it before they had touched a page. That play had no complaint about its 250,000 requests to swap disks. All were played again with the setting mended, and only those plays are counted above.
 
-No run showed an open bug. These 25 rows count as **broken** all the same, by the bugs that [the README](../README.md#known-issues) lists. They were matched by reading.
+No run showed an open bug. These 25 rows count as **broken** all the same, by the bugs that [the README](../docs/known-issues.md) lists. They were matched by reading.
 
 | Rows | Open bugs |
 |---|---|

@@ -23,14 +23,14 @@ Nothing is refused while quota and reachable space remain, except a change
 to a page that lives in the pool, or was moving there when the pool fell silent, while fewer than two pool nodes can be reached,
 and any change to a swap disk while neither etcd nor a majority of the pool can.
 A pool node whose disk has failed does not count as reached. Nor does one that the others have replaced as a partner, until it has reached etcd and two other pool nodes, if the pool has two ([why](bugs/510-w10-an-obsolete-hand-over-counts-as-proof.md)).
-A host frees or reuses pool space only while it reaches a majority of the pool, so without one the reachable nodes can fill up. That is the cost of keeping its pages safe from a replaced daemon ([why](bugs/914-n914-a-replaced-daemon-deletes-pool-pages.md)), and [a known bug](../README.md#known-issues) (N915).
+A host frees or reuses pool space only while it reaches a majority of the pool, so without one the reachable nodes can fill up. That is the cost of keeping its pages safe from a replaced daemon ([why](bugs/914-n914-a-replaced-daemon-deletes-pool-pages.md)), and [a known bug](../docs/known-issues.md) (N915).
 A move to the pool needs two nodes as well, so without them a host whose own NVM is full refuses new pages.
 Such a change or move also needs a *third record* outside those two nodes: in etcd, or on floor(N/2) more of the pool's N nodes, reached by the two or by the host. Without one it waits or is refused in the same way, and `tierswap status` says so.
 That is the cost of a right answer after two pool disks and the host's are harmed together ([why](bugs/617-n617-a-moment-old-disk-beside-an-empty-one.md)). It applies only while etcd is out of reach: in a pool of two, in one of three or four with a node away, or in one of eight with three away.
 Reads go on meanwhile, other swap-outs stay local, and no memory guest is stopped. But one stands still once all its resident pages are changed ones with a pool copy. Apart from this, running memory guests need no etcd, and swap disks need none while a majority of the pool is in reach.
 In figures: while the pages that must be stored, their second copies and 128 bytes of index for each would fit with every NVM file 85% full, nothing is refused. The first 4 MiB of each file do not count.
 Neither do garbage and the copies of resident pages, which also make way within a quota.
-The fix for [N922](bugs/922-n922-a-copy-takes-pages-back.md) has a cost here: a host that has changed no page since its start takes none back from the pool, so its spare NVM is of no use to a neighbour that overbooks. That is [a known bug](../README.md#known-issues) (N942).
+The fix for [N922](bugs/922-n922-a-copy-takes-pages-back.md) has a cost here: a host that has changed no page since its start takes none back from the pool, so its spare NVM is of no use to a neighbour that overbooks. That is [a known bug](../docs/known-issues.md) (N942).
 So has the fix for [N897](bugs/897-n897-a-copy-on-another-machine-deletes-pool-pages.md): until then, a host that has ever changed machines keeps the pool room of guests that have ended.
 A write of part of a page, which swap never sends, must read the page first. So it waits like a swap-in, and so do later
 writes to that page. Their timeout starts when their turn comes, unless that disk has refused a write in the meantime.
@@ -259,7 +259,7 @@ A node believes one peer's refusal if it shows the later incarnation with the no
   - A **host's or a pool node's** reads the whole registry, every VM's name and size included, and harms that node. It can slow etcd by 1,000 requests a second at each member, but not fill it.
     A pool node's can end that node's own drain early, once the operator has ordered one, and do what a pool node that lies can (see below).
   - A **host's** also manages that host's VMs, takes up to 8 MiB of VM names that are free, and can destroy that host's pool pages. It can reserve or fill all free pool space, and the nodes' reserves, so that admissions are refused, and repairs and drains wait for room.
-    By [a known bug](../README.md#known-issues) it can also take any amount of the room that others have reserved, so that their writes are refused (N702). By recording a large reservation it can make `pool drain` ask for `--force`.
+    By [a known bug](../docs/known-issues.md) it can also take any amount of the room that others have reserved, so that their writes are refused (N702). By recording a large reservation it can make `pool drain` ask for `--force`.
     Another known bug lets it keep a drain from ending although there is room (N803). What it has stored can outlast the revocation, and goes when that host is retired.
   - A **retired node's** only reads the registry. Between a restore of etcd and the return of its order, it can also write the records that were its own. A drained node's can do that until `pool rm`.
   - The **scheduler's** reads the registry, and adds, changes and removes any VM on any host, with its pages. It can also drain a host, and change its memory budget.

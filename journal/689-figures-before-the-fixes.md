@@ -619,5 +619,5 @@ added latency; *machines*, one virtual machine a node. [Performance](../docs/per
 | Ping-pong under 5% of NVM bytes | At most 1% in `steady` and `pingpong`, and 3% on nearly full tiers | Processes | Met |
 | At most 2.5 NVM bytes a dirty byte | `steady` 0.7. `pingpong` 2.45 with paged memory; 4.8 with swap disks, where nearly every page must go to the pool. With tiers 69 to 81% full, 1.2 to 2.7, and 3.0 to 5.8 or more on the hostile workloads | Processes | **Missed** on `pingpong` with swap disks, and on `squeezed` |
 | Index and heat under 1% of swapped bytes | 0.5% for a full swap disk. 1.3% for paged memory on `full-size`, with the pager's own tables, and up to 2.9% after a long time | Processes; on paper | **Missed** for paged memory |
-| No wrong, stale or lost page; no grant beyond capacity; no VM beyond quota | An outside review then found 13 ways to a wrong answer and 24 to lost data, and later checks found more. Most are fixed, and [the checks from outside](680-checking-the-promises-from-outside.md) were repeated on the fixes | Simulation; processes | **Broken** by some of [the known bugs](../README.md#known-issues) |
-| Nothing refused while quota and reachable space remain | Before the fixes, none in the storms, in `squeezed`, `packed` or `uneven`, in 1,000 drawn scenarios up to 95% full, or in 30 on real processes. [The third promise](../docs/promises.md#the-four-promises) lists the refusals that a right answer needs | The same | **Missed** by some of [the known bugs](../README.md#known-issues) |
+| No wrong, stale or lost page; no grant beyond capacity; no VM beyond quota | An outside review then found 13 ways to a wrong answer and 24 to lost data, and later checks found more. Most are fixed, and [the checks from outside](680-checking-the-promises-from-outside.md) were repeated on the fixes | Simulation; processes | **Broken** by some of [the known bugs](../docs/known-issues.md) |
+| Nothing refused while quota and reachable space remain | Before the fixes, none in the storms, in `squeezed`, `packed` or `uneven`, in 1,000 drawn scenarios up to 95% full, or in 30 on real processes. [The third promise](../docs/promises.md#the-four-promises) lists the refusals that a right answer needs | The same | **Missed** by some of [the known bugs](../docs/known-issues.md) |

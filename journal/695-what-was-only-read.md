@@ -1,6 +1,6 @@
 # What was only read
 
-The people who attacked the fixes noted some holes that they saw in the code, but did not make happen. None of these has a test or a fix, so none is among [the known bugs](../README.md#known-issues). Some may not be real.
+The people who attacked the fixes noted some holes that they saw in the code, but did not make happen. None of these has a test or a fix, so none is among [the known bugs](../docs/known-issues.md). Some may not be real.
 Each was compared with the present code and with the later pages, and those that have since been fixed are left out. Nothing was run for this list. The worst come first.
 
 The first two tables were settled for release 0.2.0: N602 in [411](411-a-guest-notes-its-pages-versions.md), L21 and N704 in [412](412-reading-a-copy-back-before-an-eviction.md), L7 in [422](422-what-pool-rm-may-claim.md),

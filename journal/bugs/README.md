@@ -5,7 +5,7 @@ N marks those that were found later. See also [the check of the promises](../680
 [What was only read](../695-what-was-only-read.md) lists the holes that were seen in the code, but neither shown nor fixed. [Another page](../696-the-audit-and-the-reviews-scripts.md) has the last runs of the audit and of the review's scripts.
 Some suspicions were not borne out: [two about moves](762-two-suspicions-about-moves.md), [a failed sync of etcd's log](949-a-failed-sync-of-etcds-log.md), and [paged boots that lock up](776-paged-boots-with-six-processors.md).
 
-The first table's states are those of release 0.1.0. [The known bugs](../../README.md#known-issues) are those that are open today.
+The first table's states are those of release 0.1.0. [The known bugs](../../docs/known-issues.md) are those that are open today.
 
 | Bug | | State |
 |---|---|---|

@@ -39,7 +39,7 @@ SCENARIOS = {name: function for module in SUBJECTS
 NEED_ROOT = ("partitions", "broken_link", "missing_mount", "refused_across_a_cut", "retired_while_cut_off", "full_and_cut_off", "new_boots")
 NEED_GUESTS = ("copies_make_way", "copies_make_way_for_another_host")
 CUT_IF_ROOT = ("storm", "long_storm", "short")
-# Those that show one of the README's known issues, and the only complaints that it explains.
+# Those that show a bug of docs/known-issues.md, and the only complaints that it explains.
 KNOWN_BUGS = {"uneven_hosts": ("N942", r"refused: after \d\d+\.\d+ s: .*vm='heavy', op='write'|scenario: at [\d.]+: \d+ writes were refused"),
               "recovery_through_damaged_record_logs": ("N1881", r"scenario: at [\d.]+: host/0 needs an order, although")}
 PASSED, FAILED, SKIPPED = 0, 1, 77

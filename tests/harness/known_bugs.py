@@ -1,4 +1,4 @@
-"""Marks a test that shows one of the README's known issues, so that it is expected to fail."""
+"""Marks a test that shows a bug of docs/known-issues.md, so that it is expected to fail."""
 
 import functools
 import re
@@ -23,7 +23,7 @@ def known_bug(name: str, shows_as: str, is_race: bool = False) -> Callable[[Test
                 if not re.search(shows_as, str(failure)):
                     raise
                 self.skipTest(f"expected failure: bug {name}")
-            self.assertTrue(is_race, f"bug {name} did not show: if it is fixed, remove this mark and its line in the README")
+            self.assertTrue(is_race, f"bug {name} did not show: if it is fixed, remove this mark and its row in docs/known-issues.md")
 
         return marked
 

@@ -1,4 +1,4 @@
-"""The mark of an expected failure lets nothing else through, and the README lists each one."""
+"""The mark of an expected failure lets nothing else through, and the manual lists each one."""
 
 import re
 import unittest
@@ -32,7 +32,7 @@ class KnownIssues(unittest.TestCase):
         sources = [file for folder in ("src", "lab", "tests") for file in (ROOT / folder).rglob("*_test.[cp][cy]")]
         marked = {name.lower() for file in sources for name in re.findall(r'known_bug\(\s*"([^"]+)"', file.read_text())}
         marked |= {name.lower() for name, _ in KNOWN_BUGS.values()}
-        _, _, issues = (ROOT / "README.md").read_text().partition("## Known issues")
+        issues = (ROOT / "docs/known-issues.md").read_text()
         self.assertEqual({name.lower() for name in re.findall(r"(?m)^\| ([\w ]+) \|.*\| `[^|]+\|$", issues)}, marked)
 
 

@@ -1,4 +1,4 @@
-// For a scripted test that shows one of the README's known issues, and so is expected to fail.
+// For a scripted test that shows a bug of docs/known-issues.md, and so is expected to fail.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -78,7 +78,7 @@ inline void expect_known_bug(const std::string& name, const std::string& shows_a
   switch (end.kind) {
     case ScriptEnd::Kind::passed:
       FAIL() << "bug " << name
-             << " did not show: if it is fixed, remove this mark and its line in the README";
+             << " did not show: if it is fixed, remove this mark and its row in the known issues";
     case ScriptEnd::Kind::crashed:
       FAIL() << "the script crashed:\n" << end.output;
     case ScriptEnd::Kind::skipped:

@@ -198,6 +198,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [171 Refusals beside free room](171-refusals-beside-free-room.md) | Why 7 of 20,000 seeds failed: stale or false figures of room, a healthy node taken for late, and a check that ignored a forced removal |
 | [056 An overloaded pool](056-an-overloaded-pool.md) | A second holder is asked only after the time that answers now take, and fewer victims queue |
 | [103 A rival for a late write](103-a-rival-for-a-late-write.md) | A late upload is tried elsewhere too, and the first to end wins; nobody waits for a verdict on the node |
+| [2543 The least window of uploads](2543-the-least-window-of-uploads.md) | 1.5 MiB keeps an overloaded pool's disks busy |
 | [300 Threads for a pool node](300-threads-for-a-pool-node.md) | One loop keeps the state and serves reads; other threads do the TLS of bulk connections |
 | [350 Catalogs in parts](350-catalogs-in-parts.md) | A new pair of nodes gets only what it lacks, and a large catalog is gathered in a draft, so its size has no cap |
 | [352 What limits a pool node's intake](352-intake-again.md) | It reaches 84% of bare writers; larger batches, early writeback and not relaying store no more |
@@ -331,6 +332,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [695 What was only read](695-what-was-only-read.md) | Holes that were seen in the code, but neither shown nor fixed |
 | [696 The audit and the review's scripts](696-the-audit-and-the-reviews-scripts.md) | Their last runs before release 0.1.0 |
 | [433 `make test` in a quarter of an hour](433-make-test-in-a-quarter-of-an-hour.md) | Tests run beside the builds, each in its own network namespace, and slow searches move to `make test-all` |
+| [2542 A gate that fails only for a reason](2542-a-gate-that-fails-only-for-a-reason.md) | Replaces 433's order: tests of processes run last, each on cores of its own, and are soaked by stopping them |
 | [434 Tests on the kernels that users run](434-stock-kernels.md) | The pager's tests run on Debian's 6.1 and 6.12 under emulation |
 | [438 An attack on eras and the lease](438-an-attack-on-eras-and-the-lease.md) | Six wrong answers or losses were found in their first versions |
 | [439 An outside check of the promises, after the fixes for 0.2.0](439-an-outside-check-of-the-promises.md) | The promises held under faults, but a read-back was answered from the cache |

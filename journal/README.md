@@ -279,6 +279,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [431 Stall by cause](431-stall-by-cause.md) | The pager stamps each step of a fault, and the guest splits its own waits by them |
 | [437 Recording whole VMs](437-recording-whole-vms.md) | A plugin for QEMU's emulator records guest-physical pages, with requests in bursts |
 | [432 Where the stall goes](432-where-the-stall-goes.md) | The fixed cost of a fault is 60% of the stall; frames and prefetches in flight are under 2% |
+| [2560 What the fixes after 0.3.0 gain and cost](2560-what-the-fixes-after-0-3-0-gain-and-cost.md) | A host keeps up with a storm, without slack. Direct I/O stalls it below the disk's bare rate |
 
 ## Checking
 

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <spdlog/spdlog.h>
 #include <algorithm>
 #include <mutex>
 

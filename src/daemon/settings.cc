@@ -166,6 +166,8 @@ std::string render_settings(const Settings& settings) {
   for (const Setting& setting : settings) {
     const std::string value =
         std::visit([](auto* target) { return Writer{}(&std::as_const(*target)); }, setting.target);
+    if (setting.need == Setting::Need::for_benchmarks && *std::get<uint64_t*>(setting.target) == 0)
+      continue;
     text += fmt::format("{}# {}\n{} = {}\n", text.empty() ? "" : "\n", setting.help, setting.key,
                         value);
   }

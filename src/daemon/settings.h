@@ -15,7 +15,8 @@ struct Setting {
   using Target =
       std::variant<bool*, uint32_t*, uint64_t*, double*, std::string*, std::filesystem::path*,
                    std::vector<std::string>*, std::vector<uint32_t>*>;
-  enum class Need : uint8_t { optional, required };
+  // A size that is only for benchmarks is left out of a new file while it is zero.
+  enum class Need : uint8_t { optional, required, for_benchmarks };
 
   std::string key;
   Target target;

@@ -64,6 +64,7 @@ PoolNodeConfig pool_node_config(const ClusterPlan& plan) {
   apply_nvm_plan(plan, config);
   config.nvm = plan.pool_node_nvm;
   config.threads = plan.pool_node_threads;
+  config.nvm_acts_as = plan.pool_node_acts_as;
   return config;
 }
 

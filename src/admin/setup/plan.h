@@ -22,6 +22,7 @@ struct ClusterPlan {
   // Off as in a node's config: see StorageConfig::nvm_direct, and journal/011 and 111.
   bool nvm_direct = false;
   uint32_t pool_node_threads = 0;
+  uint64_t pool_node_acts_as = 0;  // See PoolNodeConfig::nvm_acts_as.
 
   // Empty: the host's defaults.
   std::string policy;

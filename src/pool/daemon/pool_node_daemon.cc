@@ -93,6 +93,7 @@ Result<> run_pool_node(const PoolNodeConfig& config, bool takes_over) {
                                   .id = id,
                                   .listen = config.listen,
                                   .advertise = config.address(),
+                                  .acts_as_bytes = config.nvm_acts_as,
                                   .certificate = read_file(config.tls.certificate),
                                   .check_number = std::bind_front(check_number, config),
                                   .answer_about_keys = std::bind_front(&KeyUpdater::answer, &keys),

@@ -49,10 +49,8 @@ struct Manager {
         scrub(loop, journal, state, store, grants, peers, replicas, options.scrub_interval),
         query(state, peers, scrub),
         reporter(journal, state, store, grants, membership, peers, replicas, rebalancer, scrub),
-        copier(loop, store, peers, scrub,
-               copy_bytes_per_second(grants.capacity(), options.min_copy_bytes_per_second)),
-        packer(loop, journal, state, store, grants, peers, replicas, scrub,
-               copy_bytes_per_second(grants.capacity(), options.min_copy_bytes_per_second)),
+        copier(loop, store, peers, scrub, copy_rate(options)),
+        packer(loop, journal, state, store, grants, peers, replicas, scrub, copy_rate(options)),
         repair(loop, store, disk_watch, membership, peers, replicas, rebalancer, query, copier),
         drain(machine, state, store, membership, ledger_repair, scrub, repair),
         segment_forwarder(loop, journal, state, store, fences, grants, membership, peers, replicas,
@@ -65,6 +63,11 @@ struct Manager {
         peer_dispatcher(state, store, fences, membership, peers, ledgers, ledger_repair, catch_up,
                         scrub, reporter, segment_forwarder, borrowing),
         corruptions(loop, kRecentWindow, [this] { return scrub.ever_damaged(); }) {}
+
+  uint64_t copy_rate(const PoolNodeOptions& options) const {
+    return copy_bytes_per_second(std::max(grants.capacity(), options.acts_as_bytes),
+                                 options.min_copy_bytes_per_second);
+  }
 
   void start() {
     const auto adopt_membership = [this] {
@@ -150,7 +153,7 @@ struct Manager {
 
 Journal::Options journal_options(const PoolNodeOptions& options, uint64_t nvm_bytes) {
   return {.label = options.cluster + "/" + node_name(options.id),
-          .extent_bytes = pool_extent_bytes(nvm_bytes),
+          .extent_bytes = pool_extent_bytes(std::max(nvm_bytes, options.acts_as_bytes)),
           .may_grow = true};
 }
 

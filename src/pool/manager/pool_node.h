@@ -22,7 +22,8 @@ struct PoolNodeOptions {
   std::string cluster;  // The cluster's name, which marks its disks.
   PoolNodeId id{};
   std::string listen;
-  std::string advertise;  // The address that others dial.
+  std::string advertise;       // The address that others dial.
+  uint64_t acts_as_bytes = 0;  // See PoolNodeConfig::nvm_acts_as.
   Duration repair_after = tuning::kRepairAfter;
   Duration scrub_interval = tuning::kScrubInterval;
   uint64_t min_copy_bytes_per_second = tuning::kMinCopyBytesPerSecond;

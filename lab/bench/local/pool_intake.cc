@@ -1,214 +1,165 @@
 #include "bench/local/pool_intake.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
-#include <atomic>
-#include <deque>
+#include <fstream>
 #include <thread>
 
 #include "admin/setup/cluster_folder.h"
-#include "base/histogram.h"
+#include "base/size.h"
 #include "bench/counters.h"
+#include "bench/local/bare_disk.h"
+#include "bench/local/intake_client.h"
 #include "bench/run_folder.h"
 #include "cli/cluster/local_cluster.h"
-#include "format/checksum.h"
-#include "format/serial.h"
-#include "io/gather.h"
-#include "io/linux/disk_calls.h"
-#include "io/linux/fixed_file.h"
-#include "io/linux/key_signer.h"
+#include "pool/manager/pool_node.h"
+#include "pool/store/segment_store.h"
 #include "registry/names.h"
-#include "registry/signatures.h"
-#include "rpc/peer.h"
 
 namespace tierswap {
 namespace {
 
-constexpr uint64_t kNodeBytes = kGiB;
-constexpr uint64_t kLiveBytes = kNodeBytes / 2;  // Older segments are dropped, to make room.
-constexpr uint32_t kPutsInFlight = 8;            // Of each sender.
-constexpr uint32_t kReadBytes = 2 * kKiB;
-constexpr Duration kReadInterval = 500us;
-constexpr Duration kCallTimeout = 30s;
-constexpr Epoch kEpoch{INT64_MAX};  // Above that of the host whose place it takes.
+namespace fs = std::filesystem;
+using Clients = std::vector<std::unique_ptr<IntakeClient>>;
 
-// Speaks to the pool with the keys of a host that has been stopped. One thread uses it at a time.
-class Client {
- public:
-  Client(const HostConfig& host, const LocalCluster& cluster, const IntakeOptions& options,
-         Traffic traffic)
-      : owner_(OwnerId{host.id}),
-        network_(make_tls_network(loop_, host.tls).value()),
-        signer_(make_key_signer(host.tls).value()),
-        data_(random_bytes(options.segment_bytes)) {
-    for (uint32_t id = 0; id < options.nodes; ++id) {
-      const std::string name = node_name(PoolNodeId{id});
-      nodes_.emplace_back(loop_, *network_, name, cluster.find(name)->addresses[0], nullptr,
-                          traffic);
-    }
-  }
-
-  // Returns the bytes that were stored, counting both copies.
-  Result<uint64_t> send_until(Time end, uint64_t live_bytes) {
-    std::vector<Task<Result<>>> senders;
-    while (senders.size() < kPutsInFlight) senders.push_back(send_loop(end, live_bytes));
-    for (const Result<>& sent : loop_.run(gather(std::move(senders)))) {
-      if (!sent) return fail(sent);
-    }
-    return 2 * segments_ * data_.size();
-  }
-
-  Result<Histogram> read_until(Time end) { return loop_.run(read_loop(end)); }
-
- private:
-  Task<Result<>> call(uint64_t node, pb::Request request) {
-    request.set_owner(std::to_underlying(owner_));
-    request.set_epoch(std::to_underlying(kEpoch));
-    if (request.has_put_segment()) sign(*signer_, request);
-    co_return outcome(co_await nodes_[node % nodes_.size()].call(std::move(request), kCallTimeout));
-  }
-
-  // A segment's number decides its two nodes.
-  Task<Result<>> put(uint64_t number) {
-    pb::Request request;
-    pb::PutSegment& put = *request.mutable_put_segment();
-    *put.mutable_name() = encode(Serial{kEpoch, number});
-    put.set_data(data_);
-    put.set_checksum(checksum_);
-    put.set_partner((number + 1) % nodes_.size());
-    return call(number, std::move(request));
-  }
-
-  Task<Result<>> send_loop(Time end, uint64_t live_bytes) {
-    Scope drops;
-    for (std::deque<uint64_t> live; loop_.now() < end;) {
-      live.push_back(++segments_);
-      if (const Result<> stored = co_await put(live.back()); !stored) co_return stored;
-      if (live.size() * data_.size() * kPutsInFlight < live_bytes) continue;
-      for (const uint64_t node : {live.front(), live.front() + 1})
-        drops.spawn(drop(node, live.front()));
-      live.pop_front();
-    }
-    co_return {};
-  }
-
-  Task<> drop(uint64_t node, uint64_t number) {
-    pb::Request request;
-    *request.mutable_drop_segments()->add_names() = encode(Serial{kEpoch, number});
-    std::ignore = co_await call(node, std::move(request));
-  }
-
-  Task<Result<Histogram>> read_loop(Time end) {
-    const uint64_t number = ++segments_;
-    if (const Result<> stored = co_await put(number); !stored) co_return fail(stored);
-    pb::Request request;
-    *request.mutable_read_segment()->mutable_name() = encode(Serial{kEpoch, number});
-    request.mutable_read_segment()->set_length(kReadBytes);
-    Histogram times;
-    for (Time asked = loop_.now(); asked < end; asked = loop_.now()) {
-      loop_.expect_requests();
-      if (const Result<> read = co_await call(number, request); !read) co_return fail(read);
-      times.record(loop_.now() - asked);
-      co_await loop_.sleep(kReadInterval);
-    }
-    co_return times;
-  }
-
-  const OwnerId owner_;
-  LinuxLoop loop_;
-  std::unique_ptr<Network> network_;
-  std::unique_ptr<Signer> signer_;
-  std::deque<Peer> nodes_;
-  const Bytes data_;
-  const uint64_t checksum_ = checksum(data_);
-  uint64_t segments_ = 0;
-};
+constexpr uint64_t kNodeBytes = 512 * kMiB;
+constexpr uint64_t kLiveBytes = kNodeBytes / 4;   // Older segments are dropped, to make room.
+constexpr uint64_t kRealNodeBytes = 6144 * kGiB;  // Whose extents the nodes get.
 
 Time now() { return std::chrono::steady_clock::now(); }
 
-// One thread for each node writes a file of the node's size in order, and syncs after each 16 MiB.
-Result<double> bare_bytes_per_second(const std::filesystem::path& folder,
-                                     const IntakeOptions& options) {
-  std::vector<Fd> files;
-  while (files.size() < options.nodes) {
-    Result<Fd> file = open_fixed_file(folder / fmt::format("bare{}", files.size()), kNodeBytes);
-    if (!file) return fail(file);
-    files.push_back(std::move(*file));
-  }
-  std::atomic<uint64_t> written = 0;
-  const Bytes data = random_bytes(16 * kMiB);
-  const Time start = now();
-  const auto write = [&](int file) {
-    for (NvmWrite next{0, data}; now() < start + options.seconds * 1s;) {
-      if (write_and_sync(file, {&next, 1}, false) == 0) written += data.size();
-      next.offset = (next.offset + data.size()) % kNodeBytes;
+Duration cpu_time_of_this_thread() {
+  timespec used{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
+}
+
+// A node keeps the size of extent that it finds on its disk.
+Result<> format_as_real_node(const PoolNodeConfig& config) {
+  LinuxLoop loop;
+  const PoolNodeId id{config.id};
+  const Result<RealMachine> real = RealMachine::open(loop, config, node_name(id), 0);
+  if (!real) return fail(real);
+  PoolState state;
+  Journal journal(real->machine(), state,
+                  journal_options({.cluster = config.cluster, .id = id}, kRealNodeBytes));
+  if (const Result<> opened = loop.run(journal.open()); !opened) return opened;
+  return loop.run(journal.start());
+}
+
+// The processor time that has been used so far.
+struct Usage {
+  explicit Usage(const LocalCluster& cluster) {
+    for (const LocalNode& node : cluster.nodes()) {
+      if (!node_named(node.name)) continue;
+      nodes += cpu_time_of(node.pid);
+      std::error_code gone;
+      for (const fs::path& task :
+           fs::directory_iterator(fmt::format("/proc/{}/task", node.pid), gone)) {
+        std::string name = "loop";
+        if (task.filename() != std::to_string(node.pid)) std::ifstream(task / "comm") >> name;
+        if (name == "tierswap") name = "other";  // Above all the disk's writer.
+        int64_t used = 0;
+        std::ifstream(task / "schedstat") >> used;
+        threads[{name, task}] = Duration(used);
+      }
     }
-  };
-  std::vector<std::jthread> writers;
-  for (const Fd& file : files) writers.emplace_back(write, file.get());
-  writers.clear();
-  return static_cast<double>(written) / seconds(now() - start);
-}
-
-Duration cpu_of_pool(const LocalCluster& cluster) {
-  Duration sum{};
-  for (const LocalNode& node : cluster.nodes()) {
-    if (node_named(node.name)) sum += cpu_time_of(node.pid);
   }
-  return sum;
+
+  Duration senders = cpu_time_of(::getpid());
+  Duration nodes{};
+  std::map<std::pair<std::string, fs::path>, Duration> threads;  // By name.
+};
+
+// The threads of one name share a kind of work. If there is only one, it caps its node.
+std::string cost_rows(const Usage& before, const Usage& after, double bytes, uint32_t nodes) {
+  const auto per_byte = [bytes](Duration used) { return 1e9 * seconds(used) / bytes; };
+  std::map<std::string, Duration> busiest;
+  for (const auto& [thread, used] : after.threads) {
+    const auto earlier = before.threads.find(thread);
+    Duration& most = busiest[thread.first];
+    most = std::max(most, used - (earlier == before.threads.end() ? 0s : earlier->second));
+  }
+  std::vector<std::string> threads;
+  for (const auto& [name, used] : busiest)
+    threads.push_back(fmt::format("{} {:.2f}", name, per_byte(used) * nodes));
+  return fmt::format(
+      "Processor time for a stored byte: nodes {:.2f} ns, senders {:.2f} ns\n"
+      "The busiest thread of each kind, in ns for a byte of its node: {}\n",
+      per_byte(after.nodes - before.nodes), per_byte(after.senders - before.senders),
+      fmt::join(threads, ", "));
 }
 
-std::string read_row(const char* title, const Histogram& times) {
+std::string quantiles(const Histogram& times) {
   const auto us = [&](double quantile) { return 1e6 * seconds(times.quantile(quantile)); };
-  return fmt::format("Demand reads, {}: p50 {:.0f} µs, p99 {:.0f} µs\n", title, us(0.5), us(0.99));
+  return fmt::format("p50 {:.0f} µs, p99 {:.0f} µs", us(0.5), us(0.99));
 }
 
-// The last client reads, and the others send.
-Result<std::string> measure(std::deque<Client>& clients, const LocalCluster& cluster,
+// The last client probes, and the others send.
+Result<std::string> measure(Clients& clients, const LocalCluster& cluster,
                             const IntakeOptions& options) {
-  const Result<Histogram> idle = clients.back().read_until(now() + 1s);
+  const auto idle = clients.back()->probe_until(now() + 1s);
   if (!idle) return fail(idle);
-  const Duration cpu_before = cpu_of_pool(cluster);
+  const Usage before(cluster);
   const Time start = now();
   const Time end = start + options.seconds * 1s;
   std::vector<Result<uint64_t>> sent(options.senders);
   std::vector<std::jthread> senders;
   for (uint32_t i = 0; i < options.senders; ++i) {
     senders.emplace_back(
-        [&, i] { sent[i] = clients[i].send_until(end, kLiveBytes / sent.size()); });
+        [&, i] { sent[i] = clients[i]->send_until(end, kLiveBytes / sent.size()); });
   }
-  const Result<Histogram> loaded = clients.back().read_until(end);
+  const Duration own_before = cpu_time_of_this_thread();
+  const auto loaded = clients.back()->probe_until(end);
   senders.clear();
   const double took = seconds(now() - start);
+  Usage after(cluster);
+  after.senders -= cpu_time_of_this_thread() - own_before;
   if (!loaded) return fail(loaded);
   double bytes = 0;
   for (const Result<uint64_t>& one : sent) {
     if (!one) return fail(one);
     bytes += static_cast<double>(*one);
   }
-  return fmt::format("Stored: {:.0f} MB/s in all, {:.0f} MB/s and {:.2f} cores a node\n",
+  return fmt::format("Stored: {:.0f} MB/s in all, {:.0f} MB/s a node, in extents of {}\n",
                      bytes / took / 1e6, bytes / took / 1e6 / options.nodes,
-                     seconds(cpu_of_pool(cluster) - cpu_before) / took / options.nodes) +
-         read_row("idle", *idle) + read_row("meanwhile", *loaded);
+                     format_size(loaded->extent_bytes)) +
+         cost_rows(before, after, bytes, options.nodes) +
+         fmt::format("Demand reads, idle: {}\nDemand reads, meanwhile: {}\nGrants, meanwhile: {}\n",
+                     quantiles(idle->reads), quantiles(loaded->reads), quantiles(loaded->grants));
 }
 
-Result<std::string> measure_nodes(const std::filesystem::path& directory,
-                                  const IntakeOptions& options) {
-  const auto cluster = LocalCluster::start(directory, {.hosts = options.senders + 1,
-                                                       .pool_nodes = options.nodes,
-                                                       .etcd_nodes = 1,
-                                                       .host_nvm = 8 * kMiB,
-                                                       .pool_node_nvm = kNodeBytes,
-                                                       .nvm_direct = options.direct,
-                                                       .pool_node_threads = options.threads});
+// It leaves the nodes' files in `disks`.
+Result<std::string> measure_nodes(const ClusterFolder& folder, const IntakeOptions& options,
+                                  std::vector<fs::path>& disks) {
+  const auto format_disks = [&]() -> Result<> {
+    for (uint32_t id = 0; id < options.nodes; ++id) {
+      const auto node = read_config<PoolNodeConfig>(folder.config_file(kPoolRole, id));
+      if (!node) return fail(node);
+      if (const Result<> formatted = format_as_real_node(*node); !formatted) return formatted;
+      disks.push_back(nvm_path(*node));
+    }
+    return {};
+  };
+  const auto cluster = LocalCluster::start(folder.path(),
+                                           {.hosts = options.senders + 1,
+                                            .pool_nodes = options.nodes,
+                                            .etcd_nodes = 1,
+                                            .host_nvm = 8 * kMiB,
+                                            .pool_node_nvm = kNodeBytes,
+                                            .nvm_direct = options.direct,
+                                            .pool_node_threads = options.threads},
+                                           {.before_nodes = format_disks});
   if (!cluster) return fail(cluster);
-  std::deque<Client> clients;
+  Clients clients;
   for (uint32_t id = 0; id <= options.senders; ++id) {
     (*cluster)->kill(host_name(id));
-    const auto host = read_config<HostConfig>(ClusterFolder(directory).config_file(kHostRole, id));
+    const auto host = read_config<HostConfig>(folder.config_file(kHostRole, id));
     if (!host) return fail(host);
-    clients.emplace_back(*host, **cluster, options,
-                         id < options.senders ? Traffic::bulk : Traffic::urgent);
+    auto client = IntakeClient::open(*host, options);
+    if (!client) return fail(client);
+    clients.push_back(std::move(*client));
   }
   return measure(clients, **cluster, options);
 }
@@ -218,11 +169,19 @@ Result<std::string> measure_nodes(const std::filesystem::path& directory,
 Result<std::string> measure_pool_intake(const IntakeOptions& options) {
   const auto folder = RunFolder::create(options.directory);
   if (!folder) return fail(folder);
-  const Result<std::string> report = measure_nodes((*folder)->path() / "cluster", options);
+  std::vector<fs::path> disks;
+  Result<std::string> report =
+      measure_nodes(ClusterFolder((*folder)->path() / "cluster"), options, disks);
   if (!report) return report;
-  const Result<double> bare = bare_bytes_per_second((*folder)->path(), options);
-  if (!bare) return fail(bare);
-  return *report + fmt::format("Bare writers: {:.0f} MB/s in all\n", *bare / 1e6);
+  // Long writes get the most from a disk, and short ones delay its reads least.
+  for (const uint64_t write_bytes : {16 * kMiB, 256 * kKiB}) {
+    const auto bare = measure_bare_disk(disks, write_bytes, options.seconds * 500ms);
+    if (!bare) return fail(bare);
+    *report +=
+        fmt::format("The bare disk, in writes of {}: {:.0f} MB/s in all; reads {}\n",
+                    format_size(write_bytes), bare->bytes_per_second / 1e6, quantiles(bare->reads));
+  }
+  return report;
 }
 
 }  // namespace tierswap

@@ -97,6 +97,7 @@ class Reader {
         {"nvm_write_us", &write_us},
         {"nvm_direct", &plan.nvm_direct},
         {"pool_cores", &scenario_.pool_cores},
+        {"peer_swap", &scenario_.peer_swap},
         {"threads", &plan.threads},
         {"overbook", &plan.overbook}};
     if (auto read = read_table(table, file_, settings); !read) return read;
@@ -129,6 +130,7 @@ class Reader {
         {"memory", &group.memory, "What each guest believes it has.", kRequired},
         {"resident", &group.resident, "The most that it may hold.", kRequired},
         {"quota", &group.quota},
+        {"old_data", &group.old_data},
         {"start_s", &start},
         {"stagger_s", &stagger},
         {"speed", &group.speed},
@@ -174,6 +176,11 @@ class Reader {
                           "resident must be at least 64KiB, and no more than memory"},
                          {group.quota > group.memory - group.resident,
                           "quota must be more than memory less resident"},
+                         {group.old_data % kPageSize == 0 && group.old_data <= group.memory,
+                          "old_data must be a multiple of 4 KiB, and no more than memory"},
+                         {group.old_data == 0 ||
+                              (!group.warm && group.start + group.stagger <= scenario_.warmup),
+                          "a guest with old_data must start within warmup_s, and not be warm"},
                          {group.speed == 0 || is_speed(group.speed),
                           "speed must be from 0.000001 to 1000000, or 0 for flat out"}});
   }
@@ -249,6 +256,10 @@ Result<Scenario> load_scenario(const fs::path& path, const Variation& variation)
   if (!scenario) return scenario;
   scenario->cluster.sharing = variation.limits == "shared" ? "all" : "dram-tier";
   if (variation.overcommit != 0) overcommit(*scenario, variation.overcommit);
+  if (variation.bare_disk) {
+    scenario->cluster.nvm_direct = true;
+    scenario->cluster.nvm_read_latency = scenario->cluster.nvm_write_latency = 0s;
+  }
   return scenario;
 }
 

@@ -17,6 +17,9 @@ struct GuestGroup {
   uint64_t memory = 0;
   uint64_t resident = 0;
   uint64_t quota = 0;
+  // What the guest writes at the end of its memory, in a random order, during the warm-up. If that
+  // is not zero, its trace begins when the warm-up ends.
+  uint64_t old_data = 0;
   Duration start{};
   Duration stagger{};
   double speed = 1;
@@ -72,6 +75,8 @@ struct Scenario {
   // Cores that only the pool nodes use, or zero for no such limit. Set it to make the pool the
   // bottleneck, as it is among hundreds of hosts (journal/429).
   uint32_t pool_cores = 0;
+  // The swap file of the peers `linux` and `zswap`, or zero for twice the guests' memory.
+  uint64_t peer_swap = 0;
   std::vector<GuestGroup> groups;
   std::vector<PlannedFault> faults;
 
@@ -85,6 +90,9 @@ struct Variation {
   // that its scenario gives it. Turn it on to measure a host with the default `sharing`.
   std::string limits = "fixed";
   double overcommit = 0;  // Each guest's memory over its `resident`. Zero keeps the file's sizes.
+  // Direct I/O and no added latency, as on a real drive. It is off so that the files stand in for
+  // NVM. Turn it on to measure the machine's own disk, or to compare with Linux (journal/2600).
+  bool bare_disk = false;
 };
 
 // An error names the file and the line, and says what to change.

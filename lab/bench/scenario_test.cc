@@ -74,6 +74,18 @@ TEST_F(Scenarios, KeepTheirTiersAsFullAtAnotherOvercommit) {
   EXPECT_EQ(scenario->cluster.pool_node_nvm, 128 * kMiB);
 }
 
+TEST_F(Scenarios, BypassThePageCacheAndAddNoLatencyOnTheBareDisk) {
+  const ClusterPlan plan = load_with("", "", {.bare_disk = true})->cluster;
+  EXPECT_TRUE(plan.nvm_direct);
+  EXPECT_EQ(plan.nvm_read_latency + plan.nvm_write_latency, 0s);
+}
+
+TEST_F(Scenarios, RefuseOldDataThatCannotBeWrittenInTheWarmUp) {
+  EXPECT_THAT(error_with("resident", "old_data = \"9MiB\"\nresident"), HasSubstr("old_data must"));
+  EXPECT_THAT(error_with("resident", "old_data = \"1MiB\"\nstart_s = 1\nresident"),
+              HasSubstr("must start within warmup_s"));
+}
+
 TEST_F(Scenarios, SayWhereAndWhatIsWrong) {
   EXPECT_THAT(error_with("hosts = 2", "hosts = "), HasSubstr("s.toml:3:"));
   EXPECT_THAT(error_with("contents", "content"), HasSubstr(":10: `content` is not a setting"));

@@ -15,6 +15,7 @@ Replay draw_replay(const GuestGroup& group, uint32_t place, const Trace& trace,
   const auto within = [&](Duration span) { return Duration(random() % (span.count() + 1)); };
   return {.trace = &trace,
           .pages = static_cast<uint32_t>(group.memory / kPageSize),
+          .old_pages = static_cast<uint32_t>(group.old_data / kPageSize),
           .start = group.start + within(group.stagger),
           .speed = group.speed,
           .turns = {group.turn, group.per_host, place, group.busy_speed},

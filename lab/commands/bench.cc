@@ -86,6 +86,8 @@ void add_variation_options(CLI::App& command, Variation& variation) {
                   "Give each guest this many times the memory that it may keep resident")
       ->type_name("RATIO")
       ->check(CLI::Range(1.0, 100.0));
+  command.add_flag("--bare-disk", variation.bare_disk,
+                   "Bypass the page cache, and add no latency to the disk's own");
 }
 
 Result<> init_for_scenario(const std::string& file, const Variation& variation,

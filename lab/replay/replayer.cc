@@ -45,6 +45,7 @@ double Replay::speed_at(Duration scenario_time) const {
 }
 
 std::vector<PageNo> Replay::warming_order() const {
+  if (!warm) return shuffled_pages({pages - old_pages, old_pages}, old_pages);
   if (warm_by_recency) return pages_by_recency(*trace, pages, enter_at);
   std::vector<PageNo> order(pages);
   std::iota(order.begin(), order.end(), 0);
@@ -74,8 +75,9 @@ void Replayer::run() {
   replay_.await_start(clock_);
   tally_.started = real_now();
   ram_.waited();  // Forgets the faults of setting up.
-  if (replay_.warm) warm();
+  warm();
   tally_.phase = Tally::Phase::warmed;
+  if (replay_.old_pages > 0) clock_.await(RunClock::Stage::measuring);
   play();
   idle_until(kNever);
   clock_.await(RunClock::Stage::verifying);

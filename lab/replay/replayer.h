@@ -20,6 +20,9 @@ struct Turns {
 struct Replay {
   const Trace* trace = nullptr;
   uint32_t pages = 0;
+  // The last so many pages are written in a random order, and the trace waits for the warm-up's
+  // end.
+  uint32_t old_pages = 0;
   Duration start{};  // In scenario time.
   double speed = 1;  // Zero is flat out.
   Turns turns;
@@ -30,11 +33,11 @@ struct Replay {
 
   double speed_at(Duration scenario_time) const;
 
-  // Every page, in the order in which a warm guest writes them.
+  // The pages that the guest writes before its trace, in order.
   std::vector<PageNo> warming_order() const;
 
   // Whether the warm-up's end waits for this guest.
-  bool delays_warmup(Duration warmup) const { return warm && start <= warmup; }
+  bool delays_warmup(Duration warmup) const { return (warm || old_pages > 0) && start <= warmup; }
 
   void await_start(const RunClock& clock) const;
 };

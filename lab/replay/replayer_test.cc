@@ -104,5 +104,16 @@ TEST_F(Replaying, ConsecutiveFreesAtOneInstantAreOneCall) {
   EXPECT_EQ(ram.frees, (decltype(ram.frees){{1, 3}, {5, 1}, {6, 1}}));
 }
 
+TEST(Replay, OldPagesAreTheLastOnesAndAreWrittenInNoOrder) {
+  const Replay replay{.pages = 100, .old_pages = 40};
+  std::vector<PageNo> order = replay.warming_order();
+  EXPECT_TRUE(replay.delays_warmup(1s));
+  EXPECT_FALSE(std::ranges::is_sorted(order));
+  ASSERT_EQ(order.size(), 40);
+  std::ranges::sort(order);
+  EXPECT_EQ(order.front(), 60);
+  EXPECT_EQ(order.back(), 99);
+}
+
 }  // namespace
 }  // namespace tierswap

@@ -15,13 +15,19 @@ std::vector<PageNo> pages_by_number(uint32_t pages) {
 
 }  // namespace
 
-Trace scattered(Trace trace, uint32_t pages, uint64_t seed) {
-  std::vector<PageNo> renumbered = pages_by_number(pages);
-  // std::shuffle would give another order with another standard library.
+// std::shuffle would give another order with another standard library.
+std::vector<PageNo> shuffled_pages(PageRange pages, uint64_t seed) {
+  std::vector<PageNo> shuffled(pages.count);
+  std::iota(shuffled.begin(), shuffled.end(), pages.first);
   std::mt19937_64 random(seed);
-  for (uint32_t left = pages; left > 1; --left) {
-    std::swap(renumbered[left - 1], renumbered[random() % left]);
+  for (uint32_t left = pages.count; left > 1; --left) {
+    std::swap(shuffled[left - 1], shuffled[random() % left]);
   }
+  return shuffled;
+}
+
+Trace scattered(Trace trace, uint32_t pages, uint64_t seed) {
+  const std::vector<PageNo> renumbered = shuffled_pages({0, pages}, seed);
   trace.pages = 0;
   for (Access& access : trace.accesses) {
     access.page = renumbered[access.page];

@@ -5,6 +5,8 @@
 
 namespace tierswap {
 
+std::vector<PageNo> shuffled_pages(PageRange pages, uint64_t seed);
+
 // Renumbers a guest's `pages` at random. A guest that has been up for months has no large free
 // blocks left, so pages that are neighbours in a program are not neighbours in the guest's memory.
 Trace scattered(Trace trace, uint32_t pages, uint64_t seed);

@@ -229,6 +229,7 @@ class KernelPeer final : public Service {
     const fs::path file = context_.directory / "swap";
     uint64_t bytes = 64 * kMiB;
     for (const GuestSpec& guest : context_.guests) bytes += 2 * guest.group->memory;
+    if (context_.scenario.peer_swap != 0) bytes = context_.scenario.peer_swap;
     Result<> done = write_out_file(file, bytes, context_);
     if (done) done = Child::run({"/sbin/mkswap", "--quiet", file});
     return done ? changes_.add_swap(file) : done;

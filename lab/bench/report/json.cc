@@ -30,6 +30,19 @@ Json bytes(const Report& report) {
   return all;
 }
 
+// From the last sample of the warm-up on.
+Json local_fullness(const Report& report) {
+  double start = 0;
+  double peak = 0;
+  for (const StatusSample& sample : report.service.samples) {
+    const Duration time = sample.time - report.origin;
+    const double fullness = sample.fullness[std::to_underlying(Tier::local)];
+    if (time <= report.measured_from) start = peak = fullness;
+    if (time <= report.measured_from + report.measured_for) peak = std::max(peak, fullness);
+  }
+  return {{"start", start}, {"peak", peak}};
+}
+
 Json stall_by_cause(const GroupReport& group) {
   Json all = Json::object();
   for (const StallCauseReport& cause : group.causes) {
@@ -105,6 +118,7 @@ std::string as_json(const Report& report) {
                   {"swap_out_us", percentiles(report.swap_outs)},
                   {"grant_us", percentiles(report.service.measured.latencies[Counters::grant])},
                   {"tiers", tiers(report.service.measured)},
+                  {"local_fullness", local_fullness(report)},
                   {"wrong", report.wrong},
                   {"lost", report.lost},
                   {"refused", report.refused},

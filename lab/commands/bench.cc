@@ -129,7 +129,8 @@ void add_intake_command(CLI::App& bench) {
   add_number_option(command, "--senders", options->senders, {1, 32}, "Threads that act as hosts");
   add_size_option(command, "--segment", options->segment_bytes, "The size of each segment");
   add_number_option(command, "--seconds", options->seconds, {1, 600}, "How long to send");
-  command.add_flag("--direct", options->direct, "Let the nodes bypass the page cache");
+  command.add_flag("--direct,!--buffered", options->direct,
+                   "Whether the nodes bypass the page cache");
   command.add_option("--dir", options->directory, "Put the data under this folder")
       ->type_name("DIR");
   on_run(command, [options]() -> Result<> {

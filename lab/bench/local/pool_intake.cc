@@ -13,8 +13,6 @@
 #include "bench/local/intake_client.h"
 #include "bench/run_folder.h"
 #include "cli/cluster/local_cluster.h"
-#include "pool/manager/pool_node.h"
-#include "pool/store/segment_store.h"
 #include "registry/names.h"
 
 namespace tierswap {
@@ -33,19 +31,6 @@ Duration cpu_time_of_this_thread() {
   timespec used{};
   ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
   return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
-}
-
-// A node keeps the size of extent that it finds on its disk.
-Result<> format_as_real_node(const PoolNodeConfig& config) {
-  LinuxLoop loop;
-  const PoolNodeId id{config.id};
-  const Result<RealMachine> real = RealMachine::open(loop, config, node_name(id), 0);
-  if (!real) return fail(real);
-  PoolState state;
-  Journal journal(real->machine(), state,
-                  journal_options({.cluster = config.cluster, .id = id}, kRealNodeBytes));
-  if (const Result<> opened = loop.run(journal.open()); !opened) return opened;
-  return loop.run(journal.start());
 }
 
 // The processor time that has been used so far.
@@ -133,25 +118,20 @@ Result<std::string> measure(Clients& clients, const LocalCluster& cluster,
 // It leaves the nodes' files in `disks`.
 Result<std::string> measure_nodes(const ClusterFolder& folder, const IntakeOptions& options,
                                   std::vector<fs::path>& disks) {
-  const auto format_disks = [&]() -> Result<> {
-    for (uint32_t id = 0; id < options.nodes; ++id) {
-      const auto node = read_config<PoolNodeConfig>(folder.config_file(kPoolRole, id));
-      if (!node) return fail(node);
-      if (const Result<> formatted = format_as_real_node(*node); !formatted) return formatted;
-      disks.push_back(nvm_path(*node));
-    }
-    return {};
-  };
-  const auto cluster = LocalCluster::start(folder.path(),
-                                           {.hosts = options.senders + 1,
-                                            .pool_nodes = options.nodes,
-                                            .etcd_nodes = 1,
-                                            .host_nvm = 8 * kMiB,
-                                            .pool_node_nvm = kNodeBytes,
-                                            .nvm_direct = options.direct,
-                                            .pool_node_threads = options.threads},
-                                           {.before_nodes = format_disks});
+  const auto cluster = LocalCluster::start(folder.path(), {.hosts = options.senders + 1,
+                                                           .pool_nodes = options.nodes,
+                                                           .etcd_nodes = 1,
+                                                           .host_nvm = 8 * kMiB,
+                                                           .pool_node_nvm = kNodeBytes,
+                                                           .nvm_direct = options.direct,
+                                                           .pool_node_threads = options.threads,
+                                                           .pool_node_acts_as = kRealNodeBytes});
   if (!cluster) return fail(cluster);
+  for (uint32_t id = 0; id < options.nodes; ++id) {
+    const auto node = read_config<PoolNodeConfig>(folder.config_file(kPoolRole, id));
+    if (!node) return fail(node);
+    disks.push_back(nvm_path(*node));
+  }
   Clients clients;
   for (uint32_t id = 0; id <= options.senders; ++id) {
     (*cluster)->kill(host_name(id));

@@ -162,7 +162,6 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const fs::path& direct
       new LocalCluster(std::make_unique<Parts>(home, std::move(hooks), std::move(*lock))));
   Parts& parts = *cluster->parts_;
   Result<> done = parts.lay_out(plan);
-  if (done && parts.hooks.before_nodes) done = parts.hooks.before_nodes();
   if (done) done = parts.start_nodes();
   if (done) done = parts.wait_until_ready();
   if (done) done = parts.publish();

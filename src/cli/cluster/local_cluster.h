@@ -46,8 +46,6 @@ class LocalCluster {
     // network namespace, or to take a group id by which a firewall rule can tell the node's
     // packets.
     std::function<void(const LocalNode& node)> before_exec;
-    // Called once the configs exist, and before any node starts.
-    std::function<Result<>()> before_nodes;
   };
 
   // Returns when every node serves and every host reaches the pool. A folder that already holds a

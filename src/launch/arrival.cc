@@ -185,9 +185,17 @@ class Watcher {
                is_undecided(message["return"])) {
       must_check_ = true;
       next_question_ = Clock::now() + tuning::kArrivalRecheckInterval;
-    } else if (message["return"].is_array() || message["event"] == "SHUTDOWN") {
+    } else if (message["event"] == "SHUTDOWN" ||
+               (message["return"].is_array() && !has_incomplete_copy())) {
       is_over_ = true;
     }
+  }
+
+  // Such a guest is watched until it is resumed, however long it stays paused.
+  bool has_incomplete_copy() const {
+    return std::ranges::any_of(guards_, [](const Guard& guard) {
+      return attach::read_guard(guard.socket) == attach::CopyState::incomplete;
+    });
   }
 
   // Tells the user why not.

@@ -24,8 +24,9 @@ enum class Manager : uint8_t { libvirt, user };
 //
 // It checks as the guest's state begins to arrive, by when libvirt has finished the first pass over
 // each disk. It checks again when all is loaded. Under libvirt it goes on until the guest is
-// resumed or accepted as a paused one. Each check waits for the host daemon, since only that can
-// tell whether the disk is still there.
+// resumed or accepted as a paused one. A guest whose copy has missed a write is watched until it is
+// resumed. Each check waits for the host daemon, since only that can tell whether the disk is still
+// there.
 //
 // No migration gets past a check that is slow or dead. The kernel stops QEMU at each write to that
 // monitor, until the check has read it, and kills it if the check ends without approving.

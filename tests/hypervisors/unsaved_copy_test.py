@@ -68,6 +68,26 @@ class UnsavedCopy(BareGuestTest):
                 self.target.ask("cont")
             self.target.monitor("query-status")
 
+    def test_nor_if_the_write_is_missed_while_its_memory_is_on_the_way(self) -> None:
+        """With events, QEMU is watched as the migration begins and ends, and that must go on until the guest is resumed."""
+        self.target.monitor("migrate-set-capabilities", capabilities=[{"capability": "events", "state": True}])
+        self.source.monitor("migrate-set-capabilities", capabilities=[{"capability": "pause-before-switchover", "state": True}])
+        stream = f"unix:{self.cluster.scratch}/stream"
+        self.target.monitor("migrate-incoming", uri=stream)
+        self.source.monitor("migrate", uri=stream)
+        wait_until(lambda: self.source.monitor("query-migrate")["status"] == "pre-switchover", "the memory to be sent")
+        wait_until(lambda: self.target.monitor("query-migrate").get("status") == "active", "the first check to pass")
+        away = self.cut_target_off()
+        self.write_until_the_copy_fails()
+        self.cluster.restart(*away)
+        self.source.monitor("migrate-continue", state="pre-switchover")
+        wait_until(lambda: self.target.monitor("query-status")["status"] != "inmigrate", "the guest to arrive")
+        self.cluster.wait_healthy()
+        with self.assertRaisesRegex(AssertionError, "the swap disk was not copied, so the guest cannot run here"):
+            for _ in range(2):
+                self.target.ask("cont")
+            self.target.monitor("query-status")
+
     def test_once_the_guest_has_arrived_its_writes_wait(self) -> None:
         self.check_writes_wait(after_arrival=lambda: None)
 

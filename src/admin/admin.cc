@@ -72,6 +72,7 @@ struct Admin::Parts {
   Task<Result<std::unique_ptr<Peer>>> connect_to(uint32_t host);
   Task<api::Json> describe_host(uint32_t host, std::string address);
   Task<HostList> list_hosts();
+  Task<Result<api::Json>> guests_of(uint32_t host);
   Task<Done> add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
                         std::vector<Result<pb::VmSockets>>& results);
   Task<Result<pb::Reply>> call_host(uint32_t host, pb::Request request);
@@ -158,6 +159,12 @@ Task<Admin::HostList> Admin::Parts::list_hosts() {
                        "cannot tell whether there are more hosts: " + registered.error().message);
   }
   co_return list;
+}
+
+Task<Result<api::Json>> Admin::Parts::guests_of(uint32_t host) {
+  Result<HostClient> client = co_await api_of(host);
+  if (!client) co_return fail(client);
+  co_return co_await client->guests();
 }
 
 Task<Result<pb::Reply>> Admin::Parts::call_host(uint32_t host, pb::Request request) {
@@ -370,6 +377,19 @@ Admin::HostList Admin::list_hosts() { return parts_->loop.run(parts_->list_hosts
 Result<api::Json> Admin::list_vms(uint32_t host) {
   Result<HostClient> client = parts_->loop.run(parts_->api_of(host));
   return client ? parts_->loop.run(client->vms()) : fail(client);
+}
+
+std::vector<Result<api::Json>> Admin::list_guests(const std::vector<uint32_t>& hosts) {
+  std::vector<Task<Result<api::Json>>> calls;
+  calls.reserve(hosts.size());
+  for (const uint32_t host : hosts) calls.push_back(parts_->guests_of(host));
+  return parts_->loop.run(gather(std::move(calls)));
+}
+
+Result<api::Json> Admin::call_preset(uint32_t host, const std::string& method,
+                                     const std::string& uuid, const api::Json& body) {
+  Result<HostClient> client = parts_->loop.run(parts_->api_of(host));
+  return client ? parts_->loop.run(client->preset(method, uuid, body)) : fail(client);
 }
 
 Result<> Admin::set_host(uint32_t host, const api::Json& changes) {

@@ -77,6 +77,11 @@ class Admin {
   using HostList = std::pair<api::Json, Result<>>;
   HostList list_hosts();
   Result<api::Json> list_vms(uint32_t host);
+  // Each host's QEMUs, in the order given. A host of release 0.3.0 fails with `invalid`.
+  std::vector<Result<api::Json>> list_guests(const std::vector<uint32_t>& hosts);
+  // `method` is the API's GET, PUT or DELETE.
+  Result<api::Json> call_preset(uint32_t host, const std::string& method, const std::string& uuid,
+                                const api::Json& body);
   // `changes` has fields of the API's PATCH /v1/host.
   Result<> set_host(uint32_t host, const api::Json& changes);
   // Waits until no lower memory budget is pending on the host, for as long as its guests shrink.

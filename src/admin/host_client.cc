@@ -56,15 +56,19 @@ Task<Result<pb::VmSockets>> HostClient::add_vm(std::string name, uint64_t size_b
 }
 
 Task<Result<>> HostClient::set_vm(pb::VmLimits limits) {
-  Json changes = Json::object();
-  if (limits.quota_bytes() > 0) changes["quota_bytes"] = limits.quota_bytes();
-  if (limits.resident_bytes() > 0) changes["resident_limit_bytes"] = limits.resident_bytes();
-  if (limits.minimum_bytes() > 0) changes["resident_min_bytes"] = limits.minimum_bytes();
-  if (limits.maximum_bytes() > 0) changes["resident_max_bytes"] = limits.maximum_bytes();
-  if (limits.has_unpage()) changes["unpage"] = limits.unpage();
-  if (limits.weight() > 0) changes["weight"] = limits.weight();
-  if (limits.has_swap_rate_bytes()) changes["swap_rate_bytes"] = limits.swap_rate_bytes();
-  return patch(vm_target(limits.name(), limits.id()), std::move(changes));
+  return patch(vm_target(limits.name(), limits.id()), api::limits_json(limits));
+}
+
+Task<Result<Json>> HostClient::guests() {
+  Result<Json> list = co_await call("GET", "/v1/guests", {}, tuning::kAdminConnectTimeout);
+  if (!list) co_return list;
+  co_return std::move((*list)["guests"]);
+}
+
+Task<Result<Json>> HostClient::preset(std::string method, std::string uuid, Json body) {
+  const std::string target = "/v1/presets/" + uuid;
+  return method == "GET" ? call(method, target, {}, tuning::kAdminConnectTimeout)
+                         : call_with_ticket(method, target, std::move(body));
 }
 
 Task<Result<>> HostClient::patch(std::string target, Json changes) {

@@ -19,6 +19,8 @@ class HostClient {
   Task<Result<pb::VmSockets>> add_vm(std::string name, uint64_t size_bytes, uint64_t quota_bytes);
   Task<Result<>> set_vm(pb::VmLimits limits);
   Task<Result<pb::VmRemoved>> remove_vm(pb::RemoveVm removal);
+  Task<Result<api::Json>> guests();  // An array.
+  Task<Result<api::Json>> preset(std::string method, std::string uuid, api::Json body);
 
  private:
   Task<Result<>> patch(std::string target, api::Json changes);

@@ -4,6 +4,7 @@
 
 #include <charconv>
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "base/limits.h"
 #include "registry/names.h"
@@ -87,6 +88,27 @@ Result<uint64_t> parse_id(std::string_view digits) {
   const auto [end, error] = std::from_chars(digits.begin(), digits.end(), id, 16);
   if (end == digits.end() && error == std::errc() && id != 0) return id;
   return fail(Code::invalid, "`id` must be the 16 hexadecimal digits of a VM's id");
+}
+
+Result<std::string> parse_uuid(std::string text) {
+  constexpr size_t kLength = 36;
+  static const std::regex kUuid("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+  for (char& digit : text) digit = static_cast<char>(std::tolower(static_cast<uint8_t>(digit)));
+  if (text.size() == kLength && std::regex_match(text, kUuid)) return text;
+  return fail(Code::invalid,
+              "name the guest by a UUID, such as 3dd750ce-0910-44d0-9493-525c0be4e600");
+}
+
+Json limits_json(const pb::VmLimits& limits) {
+  Json json = Json::object();
+  if (limits.quota_bytes() > 0) json["quota_bytes"] = limits.quota_bytes();
+  if (limits.resident_bytes() > 0) json["resident_limit_bytes"] = limits.resident_bytes();
+  if (limits.minimum_bytes() > 0) json["resident_min_bytes"] = limits.minimum_bytes();
+  if (limits.maximum_bytes() > 0) json["resident_max_bytes"] = limits.maximum_bytes();
+  if (limits.has_unpage()) json["unpage"] = limits.unpage();
+  if (limits.weight() > 0) json["weight"] = limits.weight();
+  if (limits.has_swap_rate_bytes()) json["swap_rate_bytes"] = limits.swap_rate_bytes();
+  return json;
 }
 
 Json vm_json(const pb::VmStatus& vm) {

@@ -6,6 +6,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "format/messages.pb.h"
 #include "format/status.pb.h"
 #include "io/linux/https_client.h"
 
@@ -26,7 +27,9 @@ using Json = nlohmann::ordered_json;
 
 std::string format_id(uint64_t id);
 Result<uint64_t> parse_id(std::string_view digits);
+Result<std::string> parse_uuid(std::string text);  // Returns it in lower case.
 
+Json limits_json(const pb::VmLimits& limits);  // Only those that are set.
 Json vm_json(const pb::VmStatus& vm);
 Json host_json(uint32_t id, const pb::HostStatus& host);
 

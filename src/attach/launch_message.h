@@ -9,8 +9,9 @@
 
 namespace tierswap::launch {
 
-// What the VM is for. A swap disk gets a new, transient VM, unless the guest has its own here.
-enum class Use : uint8_t { ram, disk, incoming_disk, incoming_ram, own_disk, plugged_ram };
+// What the VM is for. A swap disk gets a new, transient VM, unless the guest has its own here. Only
+// an answer says `none`: the guest is to run without a VM, and the text says why.
+enum class Use : uint8_t { ram, disk, incoming_disk, incoming_ram, own_disk, plugged_ram, none };
 
 // Both directions use this layout. The text is a VM's name, a socket's path or an error. After
 // a name and its NUL come the length of a GuestStart, in one byte, and that message. Release 0.1.0

@@ -21,13 +21,14 @@ Fd to_waiting_parent;  // See detach_once_ready().
 
 }  // namespace
 
-Result<> exec_program(std::vector<std::string> command) {
+Result<> exec_program(std::vector<std::string> command, std::string file) {
+  if (file.empty()) file = command.front();
   std::vector<char*> argv;
   argv.reserve(command.size() + 1);
   for (std::string& word : command) argv.push_back(word.data());
   argv.push_back(nullptr);
-  ::execvp(argv[0], argv.data());
-  return fail_errno("cannot run " + command[0]);
+  ::execvp(file.c_str(), argv.data());
+  return fail_errno("cannot run " + file);
 }
 
 void forbid_core_dumps() { ::prctl(PR_SET_DUMPABLE, 0, 0, 0, 0); }

@@ -15,8 +15,9 @@
 
 namespace tierswap {
 
-// Replaces this process's program. Returns only on failure.
-Result<> exec_program(std::vector<std::string> command);
+// Replaces this process's program. Returns only on failure. By default, the command's first word
+// names the file.
+Result<> exec_program(std::vector<std::string> command, std::string file = {});
 
 // A core dump would put keys, a host's secret and plaintext pages on a disk. A limit on its size
 // does not bind a program that collects dumps, so this forbids them. It lasts until an exec.

@@ -94,6 +94,17 @@ Result<Vm> ask_host(const std::vector<fs::path>& folders, const Request& request
   return Inquiry(request).run(folders);
 }
 
+Result<> check_is_set_up(const fs::path& folder) {
+  LinuxLoop loop;
+  Retry retry(loop, tuning::kLaunchRetry);
+  for (int attempts = 1;; ++attempts, loop.run(retry.wait())) {
+    const Result<Fd> socket = connect_to(folder);
+    if (socket || failed_with(socket, Code::unreachable)) return {};
+    if (!failed_with(socket, Code::io) || attempts == tuning::kMaxLaunchDenials)
+      return fail(socket);
+  }
+}
+
 // Only a daemon that serves says that it has no VM of that name.
 Result<> await_host(const fs::path& folder) {
   const Result<Vm> answer = ask_host({folder}, {});

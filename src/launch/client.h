@@ -15,6 +15,10 @@ inline constexpr const char* kSocketFolderVariable = "TIERSWAP_SOCKETS";
 // on one machine, each with a socket folder. The one that has the VM then answers for all.
 Result<Vm> ask_host(const std::vector<std::filesystem::path>& folders, const Request& request);
 
+// Fails if no daemon has run there since the machine booted, or this process may not call it. It
+// does not wait for one that is down.
+Result<> check_is_set_up(const std::filesystem::path& folder);
+
 // Returns once the daemon serves. It fails only if that daemon cannot be asked.
 Result<> await_host(const std::filesystem::path& folder);
 

@@ -27,7 +27,9 @@ Result<Request> receive_request(const Fd& socket) {
 }
 
 void send_answer(const Fd& socket, const Result<Vm>& answer) {
-  if (answer) {
+  if (answer && !answer->why_unpaged.empty()) {
+    send(socket, {.use = Use::none}, answer->why_unpaged);
+  } else if (answer) {
     send(socket, {.size_bytes = answer->size_bytes, .limit_bytes = answer->resident_bytes},
          answer->socket + '\0' + answer->dimms.text(), answer->userfaultfd_device.get());
   } else {
@@ -39,6 +41,7 @@ Result<Vm> receive_answer(const Fd& socket) {
   Fd device;
   const Result<Message> message = receive(socket, &device);
   if (!message) return fail(message);
+  if (message->use == Use::none) return Vm{.why_unpaged = message->text()};
   Vm vm{message->text(), message->size_bytes, message->limit_bytes, std::move(device)};
   std::string rest(message->padded_text.begin(), message->padded_text.end());
   vm.dimms = DimmVm::parse(rest.erase(0, vm.socket.size() + 1));

@@ -8,6 +8,9 @@
 
 namespace tierswap::launch {
 
+inline constexpr const char* kWhyNestingIsUnpaged =
+    "its processor has nested virtualization, which paged RAM hides";
+
 constexpr bool is_ram(Use use) { return use == Use::ram || use == Use::incoming_ram; }
 
 struct Request {
@@ -25,6 +28,8 @@ struct Vm {
   // /dev/userfaultfd, if the daemon may open it. Whoever holds it needs no privilege to page RAM.
   Fd userfaultfd_device = Fd();
   DimmVm dimms{};  // Only for a launcher that has named its `dimm_bytes`.
+  // If this is set, nothing else is. Only a launcher that has named a `fallback` gets it.
+  std::string why_unpaged{};
 };
 
 // None of these blocks. The receiving ones are for a socket that is readable.

@@ -26,22 +26,6 @@ using Json = nlohmann::json;
 constexpr uint64_t kDefaultRamBytes = 128 * kMiB;
 constexpr uint64_t kRamAlignment = 8 * kKiB;
 
-// Devices and back ends that write to the RAM without a fault, by the start of their names.
-struct Hazard {
-  std::string_view prefix;
-  const char* reason;
-};
-constexpr const char* kMapsRam =
-    "another process would map the RAM, and see zeros where pages are swapped out";
-constexpr const char* kPinsRam = "the device could write to a page that is evicted";
-constexpr std::array kHazards{
-    Hazard{"vhost-user", kMapsRam},   Hazard{"virtio-blk-vhost-user", kMapsRam},
-    Hazard{"vfio-user", kMapsRam},    Hazard{"x-pci-proxy-dev", kMapsRam},
-    Hazard{"vfio", kPinsRam},         Hazard{"vhost-scsi", kPinsRam},
-    Hazard{"vhost-vdpa", kPinsRam},   Hazard{"virtio-blk-vhost-vdpa", kPinsRam},
-    Hazard{"scsi-generic", kPinsRam}, Hazard{"scsi-block", kPinsRam},
-};
-
 bool is_qemu(const std::string& word) {
   const std::string name = std::filesystem::path(word).filename();
   return name.starts_with("qemu-system-") || name == "qemu-kvm" || name == "kvm";
@@ -99,23 +83,16 @@ std::string id_in(std::string path) {
   return path.substr(path.rfind('/') + 1);
 }
 
-bool is_on(const std::string& value) {
+}  // namespace
+
+bool QemuCommand::is_on(const std::string& value) {
   return value == "on" || value == "true" || value == "yes" || value == "y" || value == "on-fault";
 }
 
-bool can_be_read_twice(const std::string& path) {
+bool QemuCommand::can_be_read_twice(const std::string& path) {
   std::error_code missing;
   return std::filesystem::is_regular_file(path, missing) && std::ifstream(path);
 }
-
-std::unexpected<Error> refuse(std::string_view what, std::string_view reason) {
-  return fail(Code::invalid,
-              fmt::format("{} cannot be used with paged RAM: {}. Remove it, or give the guest a "
-                          "swap disk instead",
-                          what, reason));
-}
-
-}  // namespace
 
 std::string export_name_for_libvirt(const SwapDisk& disk) {
   return fmt::format("tierswap={},size={},quota={}", disk.vm, disk.size_bytes, disk.quota_bytes);
@@ -193,11 +170,15 @@ std::vector<std::string> QemuCommand::machine_values(const std::string& key) con
   return all;
 }
 
-bool QemuCommand::has_no_guest() const {
+bool QemuCommand::is_machineless() const {
   const std::vector<std::string> types = machine_values("type");
+  return !types.empty() && types.back() == "none";
+}
+
+bool QemuCommand::has_no_guest() const {
   const std::regex question("--?(h|help|version)");
   const std::regex list(R"((.*,)?(help|\?))");
-  return (!types.empty() && types.back() == "none") ||
+  return is_machineless() ||
          (words_.size() == program_ + 2 && std::regex_match(words_.back(), question)) ||
          (!guest_name() && std::regex_match(words_.back(), list));
 }
@@ -219,15 +200,36 @@ std::optional<std::string> QemuCommand::asks_for_dumps() const {
   return std::nullopt;
 }
 
+Starter QemuCommand::starter() const {
+  if (std::ranges::count(values("chardev", "backend", "id"), "charmonitor") > 0)
+    return Starter::libvirt;
+  return arguments_of("id").empty() ? Starter::other : Starter::proxmox;
+}
+
+bool QemuCommand::daemonizes() const {
+  return std::ranges::any_of(words_, [](const std::string& word) {
+    return word == "-daemonize" || word == "--daemonize";
+  });
+}
+
 std::optional<std::string> QemuCommand::guest_name() const {
+  if (starter() == Starter::proxmox) return "pve-" + words_[arguments_of("id").back()];
   const std::vector<std::string> names = values("name", "guest", "guest");
   return names.empty() ? std::nullopt : std::optional(names.back());
 }
 
+std::string QemuCommand::uuid() const {
+  std::vector<std::string> uuids = values("smbios", "", "uuid");
+  for (const size_t at : arguments_of("uuid")) uuids.push_back(words_[at]);
+  return uuids.empty() ? "" : uuids.back();
+}
+
 pb::GuestStart QemuCommand::start() const {
   pb::GuestStart start;
-  for (const size_t at : arguments_of("uuid")) start.set_uuid(words_[at]);
-  start.set_resumes(is_incoming() || !arguments_of("loadvm").empty());
+  // Release 0.3.0 went by -uuid alone, and its guests must be known again when they migrate.
+  if (starter() == Starter::proxmox || !arguments_of("uuid").empty()) start.set_uuid(uuid());
+  start.set_resumes(is_incoming() || !arguments_of("loadvm").empty() ||
+                    !arguments_of("loadstate").empty());
   start.set_ram_bytes(ram_bytes());
   return start;
 }
@@ -288,66 +290,6 @@ uint64_t QemuCommand::max_ram_bytes() const {
   std::vector<std::string> sizes = values("m", "size", "maxmem");
   if (sizes.empty()) sizes = machine_values("memory.max-size");
   return sizes.empty() ? 0 : parse_qemu_size(sizes.back(), 1);
-}
-
-Result<> QemuCommand::check_pageable() const {
-  for (const auto& [option, key] : {std::pair{"device", "driver"}, std::pair{"blockdev", "driver"},
-                                    std::pair{"netdev", "type"}, std::pair{"nic", "type"}}) {
-    for (const std::string& kind : values(option, key, key)) {
-      for (const Hazard& hazard : kHazards) {
-        if (kind.starts_with(hazard.prefix)) return refuse(kind, hazard.reason);
-      }
-    }
-  }
-  for (const size_t at : arguments_of("readconfig")) {
-    if (can_be_read_twice(words_[at])) continue;
-    return refuse(
-        "-readconfig",
-        words_[at] +
-            " is not a readable, regular file, so RAM that it describes would not be paged");
-  }
-  if (std::ranges::count(values("global", "", "property"), "memdev") > 0)
-    return refuse("a global memdev", "that memory would not be paged");
-  for (const char* option : {"set", "global"}) {
-    for (const size_t at : arguments_of(option)) {
-      if (words_[at].contains(".memdev="))
-        return refuse(fmt::format("-{} {}", option, words_[at]), "that memory would not be paged");
-    }
-  }
-  if (std::ranges::any_of(values("overcommit", "", "mem-lock"), is_on)) {
-    return refuse("mem-lock=on", "locked pages cannot be evicted");
-  }
-  if (std::ranges::any_of(values("object", "qom-type", "hugetlb"), is_on)) {
-    return refuse("hugetlb=on", "pages are evicted 4 KiB at a time");
-  }
-  // A guest that is already running must not be kept from moving, or from being restored.
-  if (const auto option = asks_for_dumps(); option && !start().resumes()) {
-    return refuse(*option,
-                  "Linux would dump zeros for swapped-out pages. The monitor's dump-guest-memory "
-                  "has them all");
-  }
-  const std::set<std::string> ram = ram_backends();
-  // A path may also lead to a back end through another object's link.
-  const std::vector<std::string> objects = values("object", "qom-type", "id");
-  for (const std::string& id : ram) {
-    if (id.empty() || std::ranges::count(objects, id) > 0) continue;
-    return fail(Code::invalid,
-                fmt::format("no -object has the id '{}', so that memory would not be paged; name "
-                            "each memory back end by its id",
-                            id));
-  }
-  // The library refuses a shared file that has a name. One that has none can be reached this way.
-  for (Properties& object : options("object", "qom-type")) {
-    if (!ram.contains(object["id"])) continue;
-    const std::string& path = object["mem-path"];
-    std::error_code missing;
-    if (is_on(object["share"]) && std::filesystem::hard_link_count(path, missing) == 0) {
-      return refuse(path + " with share=on",
-                    "whoever else has that file open would see zeros, and so would this guest if "
-                    "it migrated with x-ignore-shared");
-    }
-  }
-  return {};
 }
 
 Result<std::vector<SwapDisk>> QemuCommand::swap_disks() const {

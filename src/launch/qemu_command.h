@@ -29,6 +29,17 @@ std::string export_name_for_libvirt(const SwapDisk& disk);
 // original, so that two domains still have two VMs.
 std::string vm_name_for(const std::string& guest);
 
+// The program that has written a command line.
+enum class Starter : uint8_t { libvirt, proxmox, other };
+
+// Whether KVM is told to give the guest VMX or SVM, which paged RAM hides.
+enum class Nesting : uint8_t {
+  none,
+  as_the_host,  // The processor is the host's, whatever that has.
+  in_a_model,   // libvirt names it, as it does every feature of a host's model.
+  demanded,
+};
+
 class QemuCommand {
  public:
   // QEMU may come after another program, such as numactl.
@@ -40,7 +51,12 @@ class QemuCommand {
 
   // Whether it only asks what QEMU can do, as libvirt does of a new emulator.
   bool has_no_guest() const;
+  bool is_machineless() const;  // The only such case in which QEMU keeps running.
+  Starter starter() const;
+  // Proxmox's guests are known by their numbers, since several may have one name.
   std::optional<std::string> guest_name() const;
+  std::string uuid() const;  // Empty if it has none.
+  bool daemonizes() const;
   // The listening socket that libvirt has passed for the monitor, or -1.
   int monitor_socket() const;
 
@@ -52,6 +68,12 @@ class QemuCommand {
 
   // Fails if the guest has something that cannot be safe with paged RAM, and names it.
   Result<> check_pageable() const;
+
+  // For a guest that has not asked to be paged: why it is better left alone, if it is. That covers
+  // all that the check above or the library would refuse at its start, and what it would miss.
+  std::optional<std::string> why_left_unpaged() const;
+
+  Nesting nesting() const;
 
   // Whether KSM is to merge its pages, if it says.
   std::optional<bool> asks_for_merging() const;
@@ -81,6 +103,20 @@ class QemuCommand {
     std::string name;
     Properties properties;
   };
+
+  struct Obstacle {
+    std::string what;
+    std::string why;
+  };
+
+  static bool is_on(const std::string& value);
+  static bool can_be_read_twice(const std::string& path);
+
+  // These four and their callers are in obstacles.cc.
+  std::optional<Obstacle> find_obstacle() const;
+  std::optional<Obstacle> find_special_ram() const;
+  std::optional<Obstacle> find_special_device() const;
+  std::optional<std::string> unnamed_backend() const;
 
   void read_config(size_t position);
   std::vector<std::string> machine_values(const std::string& key) const;

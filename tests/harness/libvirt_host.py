@@ -35,9 +35,10 @@ def open_to_nobody(cluster):
 
 
 class LibvirtHost:
-    """The libvirtd of one of a cluster's hosts. Use it in a `with` block."""
+    """The libvirtd of one of a cluster's hosts. Use it in a `with` block. `launcher` is a command that becomes the one after it."""
 
-    def __init__(self, cluster, host, public):
+    def __init__(self, cluster, host, public, launcher=()):
+        self._launcher = launcher
         self._root = cluster.scratch / f"machine{host}"
         self._sockets = cluster.dir / "run" / f"host{host}"
         self._public = public
@@ -48,7 +49,7 @@ class LibvirtHost:
     def __enter__(self):
         self._root.mkdir()
         with open(self._root / "log", "w") as log:
-            self._process = subprocess.Popen([ROOT / "packaging/trial-libvirtd", self._root, self._sockets], stdout=log, stderr=log)
+            self._process = subprocess.Popen([*self._launcher, ROOT / "packaging/trial-libvirtd", self._root, self._sockets], stdout=log, stderr=log)
         try:
             wait_until(lambda: self.virsh("list", check=False).returncode == 0, (self._root / "log").read_text)
             (self.run_folder / "consoles").mkdir()

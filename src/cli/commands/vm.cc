@@ -1,9 +1,12 @@
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
+
 #include "attach/swap_disk.h"
 #include "base/size.h"
 #include "cli/command.h"
 #include "cli/commands/unpage_vm.h"
+#include "cli/commands/unpaged_list.h"
 #include "cli/commands/vm_list.h"
 #include "cli/commands/vm_map.h"
 #include "daemon/process.h"
@@ -29,11 +32,20 @@ struct Options {
   bool json = false;
   bool qemu = false;
   bool libvirt = false;
+  bool unpaged = false;
+  bool paged = false;
+  bool clear = false;
 };
 
-Result<> add(Admin& admin, const Options& options) {
+Result<uint32_t> host_meant(const Admin& admin, const Options& options) {
   const std::optional<uint32_t> host = options.host ? options.host : admin.own_host();
   if (!host) return fail(Code::invalid, "say which host runs the VM, with --host");
+  return *host;
+}
+
+Result<> add(Admin& admin, const Options& options) {
+  const Result<uint32_t> host = host_meant(admin, options);
+  if (!host) return fail(host);
   NewVm vm = options.vm;
   vm.host = *host;
   const Result<pb::VmSockets> sockets = admin.add_vms({vm}).front();
@@ -56,7 +68,7 @@ Result<> remove(Admin& admin, const Options& options) {
   return {};
 }
 
-Result<> set(Admin& admin, const Options& options) {
+pb::VmLimits limits_in(const Options& options) {
   pb::VmLimits limits;
   limits.set_quota_bytes(options.vm.quota_bytes);
   limits.set_resident_bytes(options.resident_bytes);
@@ -64,6 +76,28 @@ Result<> set(Admin& admin, const Options& options) {
   limits.set_maximum_bytes(options.maximum_bytes);
   limits.set_weight(options.weight);
   if (options.sets_swap_rate) limits.set_swap_rate_bytes(options.swap_rate_bytes);
+  return limits;
+}
+
+Result<> preset(Admin& admin, const Options& options) {
+  const Result<std::string> uuid = api::parse_uuid(options.vm.name);
+  if (!uuid) return fail(uuid);
+  const Result<uint32_t> host = host_meant(admin, options);
+  if (!host) return fail(host);
+  api::Json body = api::limits_json(limits_in(options));
+  if (options.paged || options.unpaged) body["paged"] = options.paged;
+  if (options.clear && !body.empty()) return fail(Code::invalid, "give --clear by itself");
+  const bool only_shows = !options.clear && body.empty();
+  const char* change = options.clear ? "DELETE" : "PUT";
+  const Result<api::Json> answer =
+      admin.call_preset(*host, only_shows ? "GET" : change, *uuid, body);
+  if (!answer) return fail(answer);
+  if (only_shows) fmt::print("{}\n", answer->dump(2));
+  return {};
+}
+
+Result<> set(Admin& admin, const Options& options) {
+  pb::VmLimits limits = limits_in(options);
   if (limits.ByteSizeLong() == 0) {
     return fail(
         Code::invalid,
@@ -82,7 +116,15 @@ Result<> list(Admin& admin, const Options& options) {
   const ClusterView view = admin.patient_view();
   const std::vector<PlacedVm> vms = vms_in(view);
   Result<> is_whole = view.check_has_all_vms("which VMs there are");
-  if (!options.json) print_vm_table(vms);
+  if (options.unpaged) {
+    if (options.json && !is_whole) return is_whole;
+    const Result<> listed = list_unpaged(admin, view, options.json);
+    return is_whole ? listed : is_whole;
+  }
+  if (!options.json) {
+    print_vm_table(vms);
+    append_unpaged(admin, view);
+  }
   if (options.json && is_whole) fmt::print("{}\n", vms_as_json(vms).dump(2));
   return is_whole;
 }
@@ -204,6 +246,35 @@ void add_id_option(CLI::App& command, uint64_t& id) {
       ->check(CLI::Range(uint64_t{1}, UINT64_MAX).description(""));
 }
 
+void add_host_option(CLI::App& command, Options& options) {
+  command
+      .add_option("--host", options.host,
+                  "The N of the host/N that runs it; with a host's key, that host")
+      ->transform(or_name_of("host"));
+}
+
+void add_limit_options(CLI::App& command, Options& options) {
+  add_size_option(command, "--swap-rate", options.swap_rate_bytes,
+                  "The most that it may swap out in a second. 0 lifts the limit")
+      ->transform([](std::string rate) {
+        if (rate.ends_with("/s")) rate.resize(rate.size() - 2);
+        return rate;
+      })
+      ->each([&options](const std::string&) { options.sets_swap_rate = true; });
+  add_memory_option(command, "--resident", options.resident_bytes,
+                    "The host memory that its paged guest is entitled to")
+      ->check(not_zero);
+  add_memory_option(command, "--min", options.minimum_bytes, "The host memory that it never lends")
+      ->check(not_zero);
+  add_memory_option(command, "--max", options.maximum_bytes,
+                    "The most host memory that it may hold, loans included")
+      ->check(not_zero);
+  command
+      .add_option("--weight", options.weight,
+                  "What its stall counts for when guests compete for a loan; 1 is usual")
+      ->check(above_zero());
+}
+
 const Command kVm([](CLI::App& program) {
   CLI::App& vm = add_command(program, "vm", "Add, change, remove and list VMs",
                              "tierswap vm ls --cluster /var/tmp/cluster");
@@ -214,7 +285,11 @@ const Command kVm([](CLI::App& program) {
     CLI::App& command =
         add_command(vm, verb, summary,
                     fmt::format("tierswap vm {} {}--cluster /var/tmp/cluster", verb, example));
-    if (verb != "ls") command.add_option("NAME", options->vm.name, "The VM's name")->required();
+    if (verb == "preset") {
+      command.add_option("UUID", options->vm.name, "The guest's UUID")->required();
+    } else if (verb != "ls") {
+      command.add_option("NAME", options->vm.name, "The VM's name")->required();
+    }
     add_cluster_option(command, options->cluster);
     on_run(command, [options, action]() -> Result<> {
       const auto admin = Admin::open_with_any_key(options->cluster);
@@ -226,10 +301,7 @@ const Command kVm([](CLI::App& program) {
 
   CLI::App& adding = add_verb("add", "Give a VM swap, and print its NBD URI",
                               "vm0 --host 0 --size 512MiB --quota 256MiB ", add);
-  adding
-      .add_option("--host", options->host,
-                  "The N of the host/N that runs it; with a host's key, that host")
-      ->transform(or_name_of("host"));
+  add_host_option(adding, *options);
   add_size_option(adding, "--size", options->vm.size_bytes, "Its swap disk, or its memory")
       ->required();
   add_size_option(adding, "--quota", options->vm.quota_bytes,
@@ -237,30 +309,12 @@ const Command kVm([](CLI::App& program) {
       ->required();
 
   CLI::App& setting =
-      add_verb("set", "Change a running VM's limits", "vm0 --resident 128MiB ", set);
+      add_verb("set", "Change a running VM's limits. Those on memory last as long as its guest",
+               "vm0 --resident 128MiB ", set);
   add_size_option(setting, "--quota", options->vm.quota_bytes,
                   "The most that it may have swapped out")
       ->check(not_zero);
-  add_size_option(setting, "--swap-rate", options->swap_rate_bytes,
-                  "The most that it may swap out in a second. 0 lifts the limit")
-      ->transform([](std::string rate) {
-        if (rate.ends_with("/s")) rate.resize(rate.size() - 2);
-        return rate;
-      })
-      ->each([options](const std::string&) { options->sets_swap_rate = true; });
-  add_memory_option(setting, "--resident", options->resident_bytes,
-                    "The host memory that its paged guest is entitled to. This and the next three "
-                    "last as long as the guest")
-      ->check(not_zero);
-  add_memory_option(setting, "--min", options->minimum_bytes, "The host memory that it never lends")
-      ->check(not_zero);
-  add_memory_option(setting, "--max", options->maximum_bytes,
-                    "The most host memory that it may hold, loans included")
-      ->check(not_zero);
-  setting
-      .add_option("--weight", options->weight,
-                  "What its stall counts for when guests compete for a loan; 1 is usual")
-      ->check(above_zero());
+  add_limit_options(setting, *options);
   setting.add_flag("--no-wait", options->no_wait,
                    "Return before the host has shrunk to a lower --resident");
   add_id_option(setting, options->id);
@@ -276,7 +330,20 @@ const Command kVm([](CLI::App& program) {
                     "Although it is in use: the QEMU that uses it is ended");
   add_id_option(removing, options->id);
 
-  add_verb("ls", "List the VMs", "", list).add_flag("--json", options->json, "Print JSON");
+  CLI::App& presetting =
+      add_verb("preset", "Set a guest's limits, or opt it out, for its next starts; or show that",
+               "3dd750ce-0910-44d0-9493-525c0be4e600 --host 0 --unpaged ", preset);
+  add_host_option(presetting, *options);
+  add_limit_options(presetting, *options);
+  CLI::Option* unpaged = presetting.add_flag("--unpaged", options->unpaged, "Never page it");
+  presetting.add_flag("--paged", options->paged, "Page it, although it arrives opted out")
+      ->excludes(unpaged);
+  presetting.add_flag("--clear", options->clear, "Remove its preset");
+
+  CLI::App& listing = add_verb("ls", "List the VMs, and the guests that are not paged", "", list);
+  listing.add_flag("--json", options->json, "Print JSON");
+  listing.add_flag("--unpaged", options->unpaged,
+                   "Instead, list every QEMU, with the memory that is not paged");
 
   CLI::App& showing =
       add_verb("show", "Show where a VM's pages are, and how to attach it", "vm0 --qemu ", show);

@@ -157,6 +157,11 @@ Result<pb::GuestRecord> plan_dimm(std::optional<pb::GuestRecord> model, uint64_t
   return plan_part(std::move(model), ram_bytes, overcommit);
 }
 
+Result<> check_consistent(const pb::VmLimits& limits) {
+  const Result<pb::VmLimits> whole = completed(limits, kMaxVmBytes, /*overcommit=*/1);
+  return whole ? Result<>() : fail(whole);
+}
+
 bool can_hold(const pb::VmSpec& vm, const pb::GuestRecord& guest) {
   const uint32_t entitlement = pages_in(in_force(guest.limits().resident_bytes(), guest));
   return Pager::admit(vm, pages_in(guest.ram_bytes()), entitlement).has_value();

@@ -39,6 +39,9 @@ Result<pb::GuestRecord> plan_ram(const pb::GuestStart& start,
 Result<pb::GuestRecord> plan_dimm(std::optional<pb::GuestRecord> model, uint64_t ram_bytes,
                                   double overcommit);
 
+// Whether the limits would agree with each other, for a guest of the largest size.
+Result<> check_consistent(const pb::VmLimits& limits);
+
 // A guest that has no swap rate gets that of the VM.
 void keep_rate_of(const pb::VmSpec& vm, pb::GuestRecord& guest);
 

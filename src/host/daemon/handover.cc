@@ -72,6 +72,18 @@ Task<pb::Reply> hand_over(const HostConfig& config, HostControl& control, ShardT
     }
     co_return reply;
   }
+  Result<std::vector<Qemu>> qemus;
+  if (request.vm().empty()) qemus = co_await control.census().take();
+  for (const Qemu& qemu : qemus.value_or(std::vector<Qemu>())) {
+    if (qemu.why_unpaged != kWhyOptedOutIsUnpaged || qemu.uuid.empty() ||
+        request.proof() != proof_of(qemu.uuid, caller)) {
+      continue;
+    }
+    pb::Reply reply;
+    reply.mutable_handover()->set_proof(proof_of(qemu.uuid, host_name(config.id)));
+    reply.mutable_handover()->mutable_record()->set_is_opted_out(true);
+    co_return reply;
+  }
   co_return error_reply({Code::not_found, "that guest does not run here"});
 }
 
@@ -87,7 +99,8 @@ SourceSearch::SourceSearch(Loop& loop, Network& network, KeyValue& etcd, KnownHo
       progress_(loop) {}
 
 Task<std::optional<pb::GuestRecord>> SourceSearch::find_record(bool asks_every_host) {
-  if (record_ || (start_.uuid().empty() && start_.source().empty())) co_return record_;
+  if (std::exchange(has_searched_, true) || (start_.uuid().empty() && start_.source().empty()))
+    co_return record_;
   const bool is_named = !start_.source().empty();
   tasks_.spawn(search(asks_every_host && !is_named));
   co_await await_answers(tuning::kHandoverByNameTime);

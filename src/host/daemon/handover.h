@@ -27,6 +27,7 @@ class SourceSearch {
                const std::string& guest, pb::GuestStart start);
 
   // The guest's record on the other host that runs it, if there is one. It covers all of its RAM.
+  // Only the first call searches.
   Task<std::optional<pb::GuestRecord>> find_record(bool asks_every_host = false);
   // After a search without a record. It fails if a source that is known to etcd or the user has not
   // answered: with `unreachable` at first, and for good once the launcher has waited long enough.
@@ -60,6 +61,7 @@ class SourceSearch {
   const pb::GuestStart start_;
   std::set<std::string>
       silent_;  // The hosts that have a VM of the guest's name, until they answer.
+  bool has_searched_ = false;
   bool has_listed_ = false;
   bool has_missed_etcd_ = false;
   std::optional<Candidate> source_;

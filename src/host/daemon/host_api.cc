@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/deferred.h"
+#include "host/daemon/guest_limits.h"
 #include "host/daemon/tuning.h"
 #include "registry/names.h"
 
@@ -31,6 +32,12 @@ Result<std::string> vm_name_in(std::string_view part) {
 
 Task<> carry_out(Task<Result<api::Json>> request, Promise<Result<api::Json>> answer) {
   answer.set(co_await request);
+}
+
+api::Json preset_json(const std::string& uuid, const pb::GuestPreset& preset) {
+  api::Json json = {{"uuid", uuid}, {"paged", !preset.is_opted_out()}};
+  json.update(api::limits_json(preset.limits()));
+  return json;
 }
 
 }  // namespace
@@ -90,7 +97,18 @@ class HostApi::Arguments {
     return 0;
   }
 
-  // Likewise.
+  // Those that only a paged guest has, and the swap rate.
+  pb::VmLimits limits() {
+    pb::VmLimits limits;
+    limits.set_resident_bytes(bytes("resident_limit_bytes"));
+    limits.set_minimum_bytes(bytes("resident_min_bytes"));
+    limits.set_maximum_bytes(bytes("resident_max_bytes"));
+    limits.set_weight(number("weight"));
+    if (const auto rate = bytes_or_zero("swap_rate_bytes")) limits.set_swap_rate_bytes(*rate);
+    return limits;
+  }
+
+  // Zero if it is absent.
   uint64_t id() {
     const auto given = parameters_.extract("id");
     const Result<uint64_t> id = given ? api::parse_id(given.mapped()) : 0;
@@ -164,7 +182,8 @@ Task<HttpAnswer> HostApi::handle(HttpRequest request) {
   co_return api::answer(request.method == "POST" ? 201 : 200, *result);
 }
 
-// An unknown path is `invalid`, so that `not_found` always means that there is no such VM.
+// An unknown path is `invalid`, so that `not_found` always means that there is no such VM or
+// preset.
 Task<Result<Json>> HostApi::route(std::string method, std::string path, Arguments arguments) {
   const std::string call = method + " " + path;
   if (call == "GET /") co_return Json{{"versions", {"v1"}}};
@@ -179,6 +198,15 @@ Task<Result<Json>> HostApi::route(std::string method, std::string path, Argument
     if (method == "GET") co_return co_await show_vm(*name, std::move(arguments));
     if (method == "PATCH") co_return co_await set_vm(*name, std::move(arguments));
     if (method == "DELETE") co_return co_await remove_vm(*name, std::move(arguments));
+  }
+  if (call == "GET /v1/guests") co_return co_await list_guests(std::move(arguments));
+  if (call == "GET /v1/presets") co_return list_presets(std::move(arguments));
+  if (constexpr std::string_view kPresets = "/v1/presets/"; path.starts_with(kPresets)) {
+    const Result<std::string> uuid = api::parse_uuid(path.substr(kPresets.size()));
+    if (!uuid) co_return fail(uuid);
+    if (method == "GET") co_return show_preset(*uuid, std::move(arguments));
+    if (method == "PUT") co_return co_await put_preset(*uuid, std::move(arguments));
+    if (method == "DELETE") co_return co_await remove_preset(*uuid, std::move(arguments));
   }
   co_return fail(Code::invalid, fmt::format("this host's API has no {}", call));
 }
@@ -251,17 +279,11 @@ Task<Result<Json>> HostApi::add_vm(Arguments arguments) {
 
 Task<Result<Json>> HostApi::set_vm(std::string name, Arguments arguments) {
   pb::Request request;
-  pb::VmLimits& limits = *request.mutable_set_vm();
+  pb::VmLimits& limits = *request.mutable_set_vm() = arguments.limits();
   limits.set_name(name);
   limits.set_id(arguments.id());
   limits.set_quota_bytes(arguments.bytes("quota_bytes"));
-  limits.set_resident_bytes(arguments.bytes("resident_limit_bytes"));
-  limits.set_minimum_bytes(arguments.bytes("resident_min_bytes"));
-  limits.set_maximum_bytes(arguments.bytes("resident_max_bytes"));
   if (const auto unpage = arguments.flag("unpage")) limits.set_unpage(*unpage);
-  limits.set_weight(arguments.number("weight"));
-  if (const auto rate = arguments.bytes_or_zero("swap_rate_bytes"))
-    limits.set_swap_rate_bytes(*rate);
   const RequestTime sent = arguments.sent();
   if (const Result<> valid = arguments.check(); !valid) co_return fail(valid);
   const Result<pb::Reply> reply = co_await control_.change(request, sent);
@@ -280,6 +302,75 @@ Task<Result<Json>> HostApi::remove_vm(std::string name, Arguments arguments) {
   if (!reply) co_return fail(reply);
   co_return Json{{"discarded_bytes", reply->vm_removed().stored_bytes()},
                  {"user", reply->vm_removed().user()}};
+}
+
+Task<Result<Json>> HostApi::list_guests(Arguments arguments) {
+  if (const Result<> valid = arguments.check(); !valid) co_return fail(valid);
+  const Result<std::vector<Qemu>> qemus = co_await control_.census().take();
+  if (!qemus) co_return fail(qemus);
+  const pb::HostStatus now = co_await control_.status();
+  if (const Result<> serving = control_.check_serving(now); !serving) co_return fail(serving);
+  Json guests = Json::array();
+  uint64_t total_bytes = 0;
+  for (const Qemu& qemu : *qemus) {
+    const Accounting seen = account_for(qemu, now.shard());
+    total_bytes += seen.unpaged_bytes;
+    guests.push_back({{"name", qemu.name},
+                      {"uuid", qemu.uuid},
+                      {"host", host_name(host_)},
+                      {"pid", qemu.pid},
+                      {"vm", seen.vm},
+                      {"ram_bytes", qemu.ram_bytes},
+                      {"unpaged_bytes", seen.unpaged_bytes},
+                      {"why_unpaged", seen.why_unpaged}});
+  }
+  co_return Json{{"unpaged_bytes", total_bytes}, {"guests", std::move(guests)}};
+}
+
+Result<Json> HostApi::list_presets(Arguments arguments) {
+  if (const Result<> valid = arguments.check(); !valid) return fail(valid);
+  const Result<std::vector<std::string>> uuids = control_.presets().uuids();
+  if (!uuids) return fail(uuids);
+  Json presets = Json::array();
+  for (const std::string& uuid : *uuids) {
+    const Result<pb::GuestPreset> preset = control_.presets().find(uuid);
+    if (!preset) return fail(preset);
+    presets.push_back(preset_json(uuid, *preset));
+  }
+  return Json{{"presets", std::move(presets)}};
+}
+
+Result<Json> HostApi::show_preset(const std::string& uuid, Arguments arguments) {
+  if (const Result<> valid = arguments.check(); !valid) return fail(valid);
+  const Result<pb::GuestPreset> preset = control_.presets().find(uuid);
+  if (!preset) return fail(preset);
+  return preset_json(uuid, *preset);
+}
+
+// The guest's size is not known yet, so its start may still find that the limits do not fit.
+Task<Result<Json>> HostApi::put_preset(std::string uuid, Arguments arguments) {
+  pb::GuestPreset preset;
+  preset.set_is_opted_out(!arguments.flag("paged").value_or(true));
+  const pb::VmLimits& limits = *preset.mutable_limits() = arguments.limits();
+  const RequestTime sent = arguments.sent();
+  Result<> done = arguments.check();
+  if (done && preset.is_opted_out() && limits.ByteSizeLong() > 0)
+    done = fail(Code::invalid, "a guest that is not paged can have no limits");
+  if (done) done = check_swap_rate(limits.swap_rate_bytes());
+  if (done) done = check_consistent(limits);
+  if (done) done = control_.take_turn("preset " + uuid, sent);
+  if (done) done = co_await control_.presets().set(uuid, preset);
+  if (!done) co_return fail(done);
+  co_return preset_json(uuid, preset);
+}
+
+Task<Result<Json>> HostApi::remove_preset(std::string uuid, Arguments arguments) {
+  const RequestTime sent = arguments.sent();
+  Result<> done = arguments.check();
+  if (done) done = control_.take_turn("preset " + uuid, sent);
+  if (done) done = co_await control_.presets().set(uuid, std::nullopt);
+  if (!done) co_return fail(done);
+  co_return Json::object();
 }
 
 }  // namespace tierswap

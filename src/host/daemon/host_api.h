@@ -32,6 +32,11 @@ class HostApi {
   Task<Result<api::Json>> add_vm(Arguments arguments);
   Task<Result<api::Json>> set_vm(std::string name, Arguments arguments);
   Task<Result<api::Json>> remove_vm(std::string name, Arguments arguments);
+  Task<Result<api::Json>> list_guests(Arguments arguments);
+  Result<api::Json> list_presets(Arguments arguments);
+  Result<api::Json> show_preset(const std::string& uuid, Arguments arguments);
+  Task<Result<api::Json>> put_preset(std::string uuid, Arguments arguments);
+  Task<Result<api::Json>> remove_preset(std::string uuid, Arguments arguments);
 
   Loop& loop_;
   uint32_t host_;

@@ -16,15 +16,6 @@
 namespace tierswap {
 namespace {
 
-Result<> check_swap_rate(uint64_t rate) {
-  if (rate == 0 || (rate >= tuning::kMinSwapRateBytes && rate <= tuning::kMaxSwapRateBytes))
-    return {};
-  return fail(
-      Code::invalid,
-      fmt::format("a swap rate must be from {} to {} a second, or 0 for no limit",
-                  format_size(tuning::kMinSwapRateBytes), format_size(tuning::kMaxSwapRateBytes)));
-}
-
 void note_changes(pb::VmLimits changes, bool is_paged, pb::GuestRecord& record) {
   if (is_paged) record.set_is_unpaged(unpages_after(changes, record.is_unpaged()));
   changes.clear_unpage();
@@ -57,6 +48,30 @@ Result<> check_vm_name(const std::string& name) {
   return fail(Code::invalid, fmt::format("name the VM with 1 to {} letters, digits, '_', '-' or "
                                          "'.', the last two not first",
                                          kMaxVmNameLength));
+}
+
+Result<> check_swap_rate(uint64_t rate) {
+  if (rate == 0 || (rate >= tuning::kMinSwapRateBytes && rate <= tuning::kMaxSwapRateBytes))
+    return {};
+  return fail(
+      Code::invalid,
+      fmt::format("a swap rate must be from {} to {} a second, or 0 for no limit",
+                  format_size(tuning::kMinSwapRateBytes), format_size(tuning::kMaxSwapRateBytes)));
+}
+
+HostControl::HostControl(LinuxLoop& loop, const HostConfig& config, Registration& registration,
+                         ShardThread& shard)
+    : loop_(loop),
+      config_(config),
+      registration_(registration),
+      shard_(shard),
+      records_(config.socket_folder()),
+      recent_guests_(loop, records_),
+      presets_(loop, config.data / "presets"),
+      census_(loop, config.socket_folder()),
+      change_ended_(loop),
+      started_(loop.now()) {
+  loop.set_workers(tuning::kControlWorkers);
 }
 
 bool HostControl::may_manage(const std::string& caller) const {

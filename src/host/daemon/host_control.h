@@ -3,6 +3,8 @@
 
 #include <map>
 
+#include "host/daemon/guest_presets.h"
+#include "host/daemon/qemu_census.h"
 #include "host/daemon/recent_guests.h"
 #include "host/daemon/registration.h"
 #include "host/daemon/shard_thread.h"
@@ -12,6 +14,8 @@ namespace tierswap {
 
 // Whether an operator or a guest may choose this name.
 Result<> check_vm_name(const std::string& name);
+
+Result<> check_swap_rate(uint64_t rate);
 
 // What HostControl::set_memory_cap() last set, in this daemon or an earlier one.
 uint64_t saved_memory_cap(const HostConfig& config);
@@ -25,15 +29,8 @@ struct RequestTime {
 
 class HostControl {
  public:
-  HostControl(Loop& loop, const HostConfig& config, Registration& registration, ShardThread& shard)
-      : loop_(loop),
-        config_(config),
-        registration_(registration),
-        shard_(shard),
-        records_(config.socket_folder()),
-        recent_guests_(loop, records_),
-        change_ended_(loop),
-        started_(loop.now()) {}
+  HostControl(LinuxLoop& loop, const HostConfig& config, Registration& registration,
+              ShardThread& shard);
 
   Task<pb::Reply> handle(std::string caller, pb::Request request);
   // The operator's key, a scheduler's and this host's own may see and change its VMs.
@@ -45,6 +42,8 @@ class HostControl {
   // Unlike an operator's change, this needs no etcd.
   Task<Result<>> set_rate_at_start(pb::VmSpec vm, uint64_t swap_rate_bytes);
   RecentGuests& recent_guests() { return recent_guests_; }
+  GuestPresets& presets() { return presets_; }
+  QemuCensus& census() { return census_; }
   Signal& operator_adds_vm() { return operator_adds_vm_; }
   Time now() const { return loop_.now(); }
   // Call it just before a VM is changed, or with no name the host. It fails if a change that may be
@@ -78,6 +77,8 @@ class HostControl {
   ShardThread& shard_;
   GuestRecords records_;
   RecentGuests recent_guests_;
+  GuestPresets presets_;
+  QemuCensus census_;
   // Describes the change under way. There is one at a time, so that each sees the last one's
   // result.
   std::optional<std::string> changing_;

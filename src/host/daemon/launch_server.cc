@@ -96,19 +96,52 @@ Task<Result<launch::Request>> LaunchServer::receive(const Fd& socket) {
 Task<Result<launch::Vm>> LaunchServer::answer(const Fd& socket) {
   const std::optional<ClientProcess> launcher = ClientProcess::of(socket);
   if (!launcher) co_return fail(Code::unreachable, "the process that connected has exited");
-  const Result<launch::Request> request = co_await receive(socket);
+  Result<launch::Request> request = co_await receive(socket);
   if (!request) co_return fail(request);
   if (request->size_bytes > kMaxVmBytes)
     co_return fail(Code::invalid, "a guest may have 8 TiB at most");
   if (request->use == launch::Use::own_disk) co_return co_await note_own_disk(*request, *launcher);
-  if (is_ram(request->use) || request->use == launch::Use::plugged_ram) {
+  if (request->use == launch::Use::plugged_ram) {
     if (const Result<> safe = check_can_page(*request); !safe) co_return fail(safe);
-  }
-  if (request->use == launch::Use::plugged_ram)
     co_return co_await provide_plugged_ram(*request, *launcher);
+  }
   SourceSearch source(loop_, network_, etcd_, hosts_, config_.id, request->name, request->start);
-  if (is_ram(request->use)) co_return co_await provide_ram(*request, *launcher, source);
-  co_return co_await provide_disk(*request, *launcher, source);
+  if (!is_ram(request->use)) co_return co_await provide_disk(*request, *launcher, source);
+
+  if (pb::GuestStart& start = request->start; start.fallback() != pb::GuestStart::NEVER) {
+    const Result<std::optional<std::string>> why = co_await why_unpaged(*request, source);
+    if (!why) co_return fail(why);
+    if (*why) co_return launch::Vm{.why_unpaged = **why};
+    if (const Result<pb::GuestPreset> preset = control_.presets().find(start.uuid()))
+      start.mutable_limits()->MergeFrom(preset->limits());
+  }
+  if (const Result<> safe = check_can_page(*request); !safe) co_return fail(safe);
+  co_return co_await provide_ram(*request, *launcher, source);
+}
+
+// A preset on this host overrides the opt-out that a guest brings along.
+Task<Result<std::optional<std::string>>> LaunchServer::why_unpaged(launch::Request request,
+                                                                   SourceSearch& source) {
+  const pb::GuestStart& start = request.start;
+  const Result<pb::GuestPreset> preset = control_.presets().find(start.uuid());
+  if (!preset && !failed_with(preset, Code::not_found)) co_return fail(preset);
+  if (preset && preset->is_opted_out()) co_return kWhyOptedOutIsUnpaged;
+  if (const Result<> able = check_can_page(request); !able) {
+    if (start.fallback() == pb::GuestStart::IF_UNABLE) co_return able.error().message;
+    co_return fail(able);
+  }
+  if (!start.resumes()) co_return std::nullopt;
+
+  std::optional<pb::GuestRecord> former;
+  if (request.use == launch::Use::incoming_ram)
+    former = co_await source.find_record(/*asks_every_host=*/true);
+  if (former && former->is_opted_out() && !preset) co_return kWhyOptedOutIsUnpaged;
+  if (!start.may_nest()) co_return std::nullopt;
+  // In doubt it has the feature. If it has not, it only gains one.
+  const std::optional<GuestParts> last = settings_.recall(request.name, start, {}, 0);
+  const bool was_paged = former ? former->ram_bytes() > 0 : last && !last->main.may_run_elsewhere();
+  if (was_paged) co_return std::nullopt;
+  co_return launch::kWhyNestingIsUnpaged;
 }
 
 Task<Result<launch::Vm>> LaunchServer::provide_disk(launch::Request request, ClientProcess launcher,

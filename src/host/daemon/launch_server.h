@@ -37,6 +37,8 @@ class LaunchServer {
   Task<Result<launch::Vm>> answer(const Fd& socket);
   Task<Result<launch::Vm>> provide_ram(launch::Request request, ClientProcess launcher,
                                        SourceSearch& source);
+  Task<Result<std::optional<std::string>>> why_unpaged(launch::Request request,
+                                                       SourceSearch& source);
   Task<Result<RamStart>> plan(launch::Request request, ClientProcess launcher, pb::VmSpec own,
                               SourceSearch& source);
   Task<Result<launch::Vm>> provide_own_vm(RamStart start, pb::VmStatus vm, SourceSearch& source);

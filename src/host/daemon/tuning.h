@@ -47,6 +47,13 @@ constexpr Duration kPluggedVmStartTimeout = 10s;
 // pager needs some for the pages that it is evicting.
 constexpr uint64_t kTransientSpareQuotaDivisor = 16;
 
+// A host keeps so many presets, each a file and some hundred bytes of memory.
+constexpr size_t kMaxPresets = 16384;
+// A look at the machine's QEMUs takes milliseconds, unless one of them hangs in the kernel.
+constexpr Duration kQemuCensusTimeout = 2s;
+// The control loop's workers write presets and take that census, one of each at a time.
+constexpr size_t kControlWorkers = 2;
+
 // A guest that starts so soon after it ended is restarting, as on a revert to a snapshot.
 constexpr Duration kGuestReturnTime = 30s;
 // A new guest's start fails once its VM could not be added for this long, which needs etcd. It

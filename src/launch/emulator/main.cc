@@ -1,10 +1,15 @@
-// tierswap-qemu, which a libvirt domain names as its <emulator>. It takes QEMU's options and then
-// becomes QEMU, so libvirt goes on tracking, confining and signalling the same process.
+// tierswap-qemu, which a libvirt domain names as its <emulator>, or which stands in for a host's
+// QEMU (launch/stock_qemu.h). It takes QEMU's options and then becomes QEMU, so a manager goes on
+// tracking, confining and signalling the same process.
+//
+// A domain that names it has asked to be paged, and is refused if it cannot be. In QEMU's place it
+// leaves such a guest unpaged, and passes its options on as they are.
 #include <fmt/core.h>
 #include <poll.h>
-#include <sys/utsname.h>
+#include <sys/auxv.h>
 
 #include <csignal>
+#include <fstream>
 #include <sstream>
 #include <thread>
 
@@ -16,6 +21,7 @@
 #include "launch/client.h"
 #include "launch/emulator/domain_limits.h"
 #include "launch/environment.h"
+#include "launch/stock_qemu.h"
 #include "launch/tuning.h"
 
 namespace tierswap::launch {
@@ -30,6 +36,16 @@ constexpr const char* kFileOfLibrary =
 constexpr const char* kQemuOfRhel = "/usr/libexec/qemu-kvm";
 // Set for the program that this one has taken for QEMU, and names it.
 constexpr const char* kTakenForQemu = "TIERSWAP_TAKEN_FOR_QEMU";
+
+// How this program was started.
+struct Call {
+  std::string name;  // The first word of its command line.
+  fs::path file;
+  std::optional<fs::path> stock;  // The QEMU that it stands in for.
+};
+
+// The sockets of a guest's paged RAM, or why it has none.
+using Ram = std::expected<std::vector<std::string>, std::string>;
 
 // This program may be installed under QEMU's name, so the search passes over it.
 Result<std::string> find_qemu(const std::string& name) {
@@ -46,6 +62,7 @@ Result<std::string> find_qemu(const std::string& name) {
     places.push_back(fs::path(folder.empty() ? "." : folder) / name);
   places.emplace_back(kQemuOfRhel);
   for (const fs::path& place : places) {
+    if (const std::optional<fs::path> stock = stock_qemu_behind(place)) return stock->string();
     std::error_code unknown;
     if (fs::is_regular_file(place, unknown) && ::access(place.c_str(), X_OK) == 0 &&
         !fs::equivalent(place, "/proc/self/exe", unknown))
@@ -103,63 +120,137 @@ Result<> provide(SwapDisk& disk, const QemuCommand& command, const pb::VmLimits&
   return held && !is_incoming ? check_admitted(disk, folder) : held;
 }
 
-// Returns the memory sockets.
-Result<std::vector<std::string>> page_ram(QemuCommand& command, const pb::VmLimits& limits,
-                                          const fs::path& folder) {
+bool kvm_offers_nesting() {
+  return std::ranges::any_of(std::array{"intel", "amd"}, [](const char* maker) {
+    const int set = std::ifstream(fmt::format("/sys/module/kvm_{}/parameters/nested", maker)).get();
+    return set == 'Y' || set == '1';
+  });
+}
+
+// It asks no daemon, so these guests start while that is down.
+std::optional<std::string> why_not_to_ask(const QemuCommand& command, const Call& call) {
+  if (call.stock) {
+    if (std::optional<std::string> why = command.why_left_unpaged()) return why;
+  }
+  // A guest that has been paged so far lacks the feature, and libvirt no longer names it.
+  const Nesting nesting = command.nesting();
+  const bool resumes = command.start().resumes();
+  if (nesting == Nesting::demanded && call.stock) return kWhyNestingIsUnpaged;
+  if (nesting > Nesting::as_the_host && resumes && command.starter() == Starter::libvirt)
+    return kWhyNestingIsUnpaged;
+  return std::nullopt;
+}
+
+// A host that lacks room or is draining refuses the guest either way, since it would need more
+// memory unpaged. One whose daemon is down is waited for, since it may be overcommitted.
+Result<Ram> page_ram(QemuCommand& command, const Call& call, const pb::VmLimits& limits,
+                     const fs::path& folder) {
+  if (const std::optional<std::string> why = why_not_to_ask(command, call))
+    return Ram(std::unexpect, *why);
   const std::optional<std::string> guest = command.guest_name();
   if (!guest) return fail(Code::invalid, "the guest needs a -name, after which its VM is named");
   if (const Result<> safe = command.check_pageable(); !safe) return fail(safe);
+  if (call.stock) {
+    if (const Result<> there = check_is_set_up(folder); !there)
+      return Ram(std::unexpect, there.error().message);
+  }
   pb::GuestStart start = command.start();
   *start.mutable_limits() = limits;
   start.set_dimm_bytes(command.dimm_bytes());
+  start.set_fallback(call.stock ? pb::GuestStart::IF_UNABLE : pb::GuestStart::IF_CHOSEN);
+  start.set_may_nest(command.nesting() == Nesting::as_the_host && kvm_offers_nesting());
   Result<Vm> vm = ask_host({folder}, {vm_name_for(*guest), command.ram_bytes(),
                                       command.is_incoming() ? Use::incoming_ram : Use::ram, start});
   if (!vm) return fail(vm);
+  if (!vm->why_unpaged.empty()) return Ram(std::unexpect, vm->why_unpaged);
   std::vector sockets{vm->socket};
   if (vm->dimms.size_bytes > 0) sockets.push_back(vm->dimms.socket);
   const Result<> prepared = prepare_environment(command, vm_name_for(*guest), std::move(*vm));
-  introduce_to_library(command, kFileOfLibrary);
+  if (!prepared && call.stock) return Ram(std::unexpect, prepared.error().message);
   if (!prepared) return fail(prepared);
+  introduce_to_library(command, kFileOfLibrary);
   return sockets;
 }
 
-// Returns only on failure.
-Result<> become_qemu(QemuCommand& command) {
-  const Result<std::string> qemu = find_qemu(command.words().front());
-  if (!qemu) return fail(qemu);
-  Result<std::vector<SwapDisk>> disks = command.swap_disks();
-  if (!disks) return fail(disks);
-  // A guest that is already running must not be kept from moving, or from being restored.
-  if (command.monitor_socket() >= 0 && !command.is_incoming()) {
-    if (const Result<> known = check_variable_names(); !known) return known;
+// Returns the options that the check of the migration needs.
+Result<std::vector<std::string>> guard_arrival(const QemuCommand& command,
+                                               const std::vector<std::string>& sockets,
+                                               bool is_paged) {
+  const bool is_proxmox = command.starter() == Starter::proxmox;
+  const Result<int> monitor = watch_arrival(
+      sockets, is_paged, is_proxmox ? Manager::user : Manager::libvirt, command.daemonizes());
+  if (!monitor) return fail(monitor);
+  // Paged RAM needs a userfaultfd first, and its library then refuses any other.
+  if (const Result<> refused = is_paged ? Result<>() : refuse_post_copy(); !refused)
+    return fail(refused);
+  return is_proxmox ? monitor_options_for_any_qemu(*monitor) : monitor_options(*monitor);
+}
+
+// Returns QEMU's command line.
+Result<std::vector<std::string>> prepare(QemuCommand& command, const Call& call) {
+  // `tierswap run` has prepared this QEMU already.
+  if (call.stock && std::getenv(preload::kSocket) != nullptr) return command.words();
+  Result<std::vector<SwapDisk>> disks = std::vector<SwapDisk>();
+  pb::VmLimits limits;
+  if (!call.stock || command.starter() != Starter::other) {
+    if (disks = command.swap_disks(); !disks) return fail(disks);
+    // A guest that is already running must not be kept from moving, or from being restored.
+    if (command.monitor_socket() >= 0 && !command.is_incoming()) {
+      if (const Result<> known = check_variable_names(); !known) return fail(known);
+    }
+    const Result<pb::VmLimits> named = limits_of_domain();
+    if (!named) return fail(named);
+    limits = *named;
   }
-  const Result<pb::VmLimits> limits = limits_of_domain();
-  if (!limits) return fail(limits);
   const fs::path folder = socket_folder(*disks);
+  std::vector<std::string> sockets;
   for (SwapDisk& disk : *disks) {
-    if (const Result<> ready = provide(disk, command, *limits, folder); !ready) return ready;
+    if (const Result<> ready = provide(disk, command, limits, folder); !ready) return fail(ready);
+    sockets.push_back(disk.socket);
   }
   command.complete_swap_disks(*disks);
-  const bool is_paged = !command.has_no_guest() && (disks->empty() || limits->resident_bytes() > 0);
-  std::vector<std::string> sockets;
-  for (const SwapDisk& disk : *disks) sockets.push_back(disk.socket);
-  if (is_paged) {
-    const Result<std::vector<std::string>> of_ram = page_ram(command, *limits, folder);
-    if (!of_ram) return fail(of_ram);
-    std::ranges::copy(*of_ram, std::back_inserter(sockets));
+  Result<Ram> ram = Ram(std::unexpect, "it has a swap disk");
+  if (command.has_no_guest()) return command.words();
+  if (disks->empty() || limits.resident_bytes() > 0) ram = page_ram(command, call, limits, folder);
+  if (!ram) return fail(ram);
+  if (ram->has_value()) {
+    std::ranges::copy(**ram, std::back_inserter(sockets));
+  } else {
+    ::setenv(kWhyUnpagedVariable, ram->error().c_str(), 1);
+    if (disks->empty() && command.starter() == Starter::libvirt)
+      tell_user("tierswap: this guest is not paged: {}\n", ram->error());
   }
   std::vector<std::string> words = command.words();
   if (command.is_incoming() && !sockets.empty()) {
-    const Result<int> monitor = watch_arrival(sockets, is_paged, Manager::libvirt);
-    if (!monitor) return fail(monitor);
-    std::ranges::copy(monitor_options(*monitor), std::back_inserter(words));
-    // Paged RAM needs a userfaultfd first, and its library then refuses any other.
-    if (const Result<> refused = is_paged ? Result<>() : refuse_post_copy(); !refused)
-      return refused;
+    const auto options = guard_arrival(command, sockets, ram->has_value());
+    if (!options) return options;
+    std::ranges::copy(*options, std::back_inserter(words));
   }
-  words.front() = *qemu;
+  return words;
+}
+
+// A process is named after the file that it was started from, and tools look for `kvm`. So the
+// package has a link of that name. The switch may have been taken back while this one waited.
+Result<> become_stock_qemu(std::vector<std::string> words, const Call& call) {
+  words.front() = call.name;
+  const fs::path alias = program_folder().parent_path() / "lib/tierswap" / call.file.filename();
+  std::error_code unknown;
+  const bool has_alias = fs::equivalent(alias, *call.stock, unknown);
+  const Result<> failure = exec_program(words, has_alias ? alias : *call.stock);
+  return stock_qemu_behind(call.file) ? failure : exec_program(words, call.file);
+}
+
+// Returns only on failure.
+Result<> become_qemu(QemuCommand& command, const Call& call) {
+  const Result<std::string> qemu =
+      call.stock ? call.stock->string() : find_qemu(command.words().front());
+  if (!qemu) return fail(qemu);
+  Result<std::vector<std::string>> words = prepare(command, call);
+  if (!words) return fail(words);
+  if (call.stock) return become_stock_qemu(std::move(*words), call);
+  words->front() = *qemu;
   ::setenv(kTakenForQemu, qemu->c_str(), 1);
-  return exec_program(std::move(words));
+  return exec_program(std::move(*words));
 }
 
 // libvirt quotes the message of an emulator that has ended only if it had connected by then.
@@ -169,11 +260,13 @@ void await_libvirt(const QemuCommand& command) {
 }
 
 int run(std::vector<std::string> words) {
-  utsname system{};
-  ::uname(&system);
-  words.front() = fmt::format("qemu-system-{}", system.machine);
+  // NOLINTNEXTLINE(*-int-to-ptr)
+  const fs::path file = reinterpret_cast<const char*>(::getauxval(AT_EXECFN));
+  const Call call{std::exchange(words.front(), qemu_of_this_machine()), file,
+                  stock_qemu_behind(file)};
+  ::unsetenv(kWhyUnpagedVariable);
   QemuCommand command(std::move(words));
-  tell_user("tierswap: {}\n", become_qemu(command).error().message);
+  tell_user("tierswap: {}\n", become_qemu(command, call).error().message);
   await_libvirt(command);
   return EXIT_FAILURE;
 }

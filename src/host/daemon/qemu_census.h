@@ -1,0 +1,62 @@
+// Finds the QEMUs that run on this host, paged or not, and the memory that each holds. It belongs
+// to the control loop.
+//
+// It keeps nothing, and reads /proc when it is asked. So it also finds guests that began before
+// tierswap was installed, or while the daemon was down. A QEMU is this host's if it would find the
+// host's socket folder, and only one that the daemon's user may inspect is found.
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+#include "format/status.pb.h"
+#include "io/signal.h"
+
+namespace tierswap {
+
+// Any user may have started it, so its texts are cut to one short line.
+struct Qemu {
+  pid_t pid = 0;
+  std::string name;
+  std::string uuid;
+  uint64_t ram_bytes = 0;
+  std::string memory_socket;   // If it has started paged.
+  std::string why_unpaged;     // Otherwise, if its launcher has said.
+  uint64_t private_bytes = 0;  // With hugetlbfs's pages.
+  uint64_t shared_bytes = 0;   // What it has mapped, so with paged RAM.
+  uint64_t memfd_bytes = 0;    // In its own memory back ends, so without.
+};
+
+// It blocks, and may do so for as long as a process hangs in the kernel.
+std::vector<Qemu> find_qemus(const std::filesystem::path& proc,
+                             const std::filesystem::path& socket_folder);
+
+struct Accounting {
+  std::string vm;  // Of its RAM, while that is paged.
+  std::string why_unpaged;
+  uint64_t unpaged_bytes = 0;
+};
+
+Accounting account_for(const Qemu& qemu, const pb::ShardStatus& host);
+
+class QemuCensus {
+ public:
+  QemuCensus(Loop& loop, std::filesystem::path socket_folder)
+      : loop_(loop), socket_folder_(std::move(socket_folder)), ended_(loop) {}
+
+  // It has every QEMU that ran throughout the call. Calls that overlap share one look.
+  Task<Result<std::vector<Qemu>>> take();
+
+ private:
+  Task<> look();
+
+  Loop& loop_;
+  std::filesystem::path socket_folder_;
+  uint64_t looks_begun_ = 0;
+  uint64_t looks_ended_ = 0;
+  std::vector<Qemu> found_;
+  Signal ended_;
+  Scope tasks_;
+};
+
+}  // namespace tierswap

@@ -146,8 +146,9 @@ NvmWrite Disk::changed_part(const NvmWrite& write) const {
   while (begin < end && end + kBlockSize > write.data.size() + kSectorSize &&
          only_fills(end - kSectorSize))
     end -= kSectorSize;
-  return begin < end ? NvmWrite{write.offset + begin, write.data.substr(begin, end - begin)}
-                     : write;
+  return begin < end
+             ? NvmWrite{write.offset + begin, Bytes(write.data.view().substr(begin, end - begin))}
+             : write;
 }
 
 void Disk::persist_apart(std::vector<NvmWrite> writes, std::function<void(Result<>)> done) {
@@ -205,8 +206,8 @@ NvmWrite Disk::with_rest_of_blocks(NvmWrite write) {
     return with_misreads(right, from, Cache::may_answer).value_or(right);
   };
   const uint64_t end = write.offset + write.data.size();
-  write.data.insert(0, read(block_of(write.offset), write.offset));
-  write.data += read(end, std::min(round_up(end, kBlockSize), size_));
+  write.data.edit().insert(0, read(block_of(write.offset), write.offset));
+  write.data.edit() += read(end, std::min(round_up(end, kBlockSize), size_));
   write.offset = block_of(write.offset);
   return write;
 }
@@ -238,7 +239,7 @@ void Disk::leave_unsynced(const Writes& writes, Unsynced::Place place) {
   for (const NvmWrite& write : writes) {
     for (uint64_t at = 0; at < write.data.size(); at += kSectorSize) {
       if (random_.chance(share))
-        unsynced_[write.offset + at] = {write.data.substr(at, kSectorSize), place};
+        unsynced_[write.offset + at] = {Bytes(write.data.view().substr(at, kSectorSize)), place};
     }
   }
 }

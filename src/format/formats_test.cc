@@ -119,7 +119,7 @@ Bytes sample_superblocks() {
   superblock.set_disk_bytes(kMiB);
   Bytes writes;
   for (const NvmWrite& write : superblock_writes(superblock, kSectorSize)) {
-    writes += std::to_string(write.offset) + write.data;
+    writes += std::to_string(write.offset) + Bytes(write.data);
   }
   return writes;
 }

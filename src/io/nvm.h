@@ -3,10 +3,12 @@
 #pragma once
 
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/future.h"
 #include "base/result.h"
+#include "base/shared_bytes.h"
 #include "base/task.h"
 #include "base/units.h"
 #include "io/loop.h"
@@ -20,10 +22,38 @@ struct ByteRange {
   bool operator==(const ByteRange&) const = default;
 };
 
+// The bytes of a write: its own, or a part of a larger buffer. Direct I/O takes them from where
+// they are if they start on a page. Otherwise the file's one writing thread must copy them first.
+class NvmData {
+ public:
+  NvmData() = default;
+  NvmData(Bytes own) : own_(std::move(own)) {}                 // NOLINT(*-explicit-*)
+  NvmData(SharedBytes shared) : shared_(std::move(shared)) {}  // NOLINT(*-explicit-*)
+
+  // Shared bytes are copied first.
+  Bytes& edit() {
+    if (!shared_.empty()) own_ = std::exchange(shared_, {});
+    return own_;
+  }
+
+  ByteView view() const { return shared_.empty() ? ByteView(own_) : ByteView(shared_); }
+  operator ByteView() const { return view(); }  // NOLINT(*-explicit-*)
+  const char* begin() const { return view().data(); }
+  const char* end() const { return begin() + size(); }
+  size_t size() const { return view().size(); }
+  bool empty() const { return size() == 0; }
+  bool contains(ByteView part) const { return view().contains(part); }
+  bool operator==(const NvmData& other) const { return view() == other.view(); }
+
+ private:
+  Bytes own_;
+  SharedBytes shared_;
+};
+
 // The offset and the length are whole sectors, and whole blocks by the time that it is persisted.
 struct NvmWrite {
   uint64_t offset = 0;
-  Bytes data;
+  NvmData data;
 };
 
 struct NvmRead {

@@ -8,7 +8,7 @@ namespace tierswap {
 void Batch::write(uint64_t offset, ByteView data, SectorEdges edges) {
   while (!data.empty()) {
     const size_t piece = piece_at(offset, std::exchange(edges.before, {}));
-    Bytes& bytes = writes[piece].data;
+    Bytes& bytes = writes[piece].data.edit();
     const ByteView part = data.substr(0, tuning::kCommitDataPieceBytes - bytes.size());
     bytes += part;
     offset += part.size();
@@ -33,7 +33,7 @@ void Batch::write_summed(NvmWrite sectors, uint64_t sum) {
 
 size_t Batch::piece_at(uint64_t offset, ByteView before) {
   if (const auto open = open_pieces_.extract(offset)) {
-    writes[open.mapped()].data.reserve(tuning::kCommitDataPieceBytes);
+    writes[open.mapped()].data.edit().reserve(tuning::kCommitDataPieceBytes);
     return open.mapped();
   }
   ensure(before.size() == offset % kSectorSize, "a write knows the start of its first sector");
@@ -45,7 +45,7 @@ size_t Batch::piece_at(uint64_t offset, ByteView before) {
 // Neither checksum covers the free bytes after the data. The next commit may put a record there,
 // and if it is torn this one must still be whole.
 void Batch::list(size_t piece) {
-  Bytes& sectors = writes[piece].data;
+  Bytes& sectors = writes[piece].data.edit();
   const uint32_t before = pieces_[piece].before_bytes;
   pb::Commit::Data& data = *commit.add_data();
   data.set_offset(writes[piece].offset + before);

@@ -34,7 +34,7 @@ void FrameLog::place(const Frame& frame, ByteView encoded, LogPosition& position
       writes.emplace_back(region_offset(position.extents, copy) + position.offset);
     }
   }
-  for (NvmWrite& write : std::span(writes).last(2)) write.data += encoded;
+  for (NvmWrite& write : std::span(writes).last(2)) write.data.edit() += encoded;
   advance(frame, encoded, position);
 }
 

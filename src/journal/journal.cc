@@ -60,7 +60,8 @@ std::vector<NvmWrite> Journal::start_marks() const {
 
 Task<Result<>> Journal::check_disk() {
   std::vector<NvmWrite> marks = start_marks();
-  for (NvmWrite& mark : marks) mark.data.resize(kBlockSize - kSectorSize);  // Without its number.
+  for (NvmWrite& mark : marks)
+    mark.data.edit().resize(kBlockSize - kSectorSize);  // Without its number.
   const Result<> there = co_await check_still_there(machine_.nvm, marks, counter_.commits);
   if (!there) co_return there;
   co_return co_await running_marks_.check();
@@ -125,7 +126,7 @@ Task<> Journal::await_work() {
     } else if (machine_.loop.now() < seal_at && !is_halting_) {
       co_await wake_.wait(seal_at);
     } else {
-      co_await persist(seal(counter_.commits, /*is_with_next_commit=*/false));
+      co_await persist_seal(counter_.commits);
     }
   }
 }
@@ -171,9 +172,7 @@ Task<> Journal::commit(Batch batch) {
   }
   co_await persist(std::move(batch.writes), std::move(batch.surroundings));
   // A commit's own seal needs another sync, or it could outlast a tear.
-  if (seals_at_once) {
-    co_await persist(seal(counter.commits));
-  }
+  if (seals_at_once) co_await persist_seal(counter.commits);
   last_commit_time_ = machine_.loop.now() - began;
   commit_delay_.note_commit(began, batch.waiters.size() + next_.waiters.size());
 
@@ -186,6 +185,12 @@ Task<> Journal::commit(Batch batch) {
   for (const Promise<>& waiter : batch.waiters) waiter.set();
   if (batch.commit.ends_checkpoint())
     co_await restart_log_at(*std::exchange(checkpoint_start_, std::nullopt));
+}
+
+Task<> Journal::persist_seal(uint64_t commits) {
+  const Time began = machine_.loop.now();
+  co_await persist(seal(commits));
+  last_seal_time_ = machine_.loop.now() - began;
 }
 
 Task<> Journal::persist(std::vector<NvmWrite> writes, std::vector<Surroundings> surroundings) {

@@ -147,6 +147,7 @@ class Journal {
   void note_read() { commit_delay_.note_read(machine_.loop.now()); }
   uint64_t commits_begun() const { return commits_begun_; }
   Duration last_commit_time() const { return last_commit_time_; }  // Of its writes and its syncs.
+  Duration last_seal_time() const { return last_seal_time_; }  // Of a sync that carried no data.
   Time persisting_since() const { return persisting_since_; }  // kNever while it writes nothing.
 
   // While this holds, callers that can wait should not append. No change is refused, but a commit
@@ -209,6 +210,7 @@ class Journal {
   Task<> await_more_waiters();
   bool needs_extents_back() const;
   Task<> commit(Batch batch);
+  Task<> persist_seal(uint64_t commits);
   Task<> persist(std::vector<NvmWrite> writes, std::vector<Surroundings> surroundings = {});
   void note_work();
   void add_checkpoint_pieces(pb::Commit& commit, uint64_t wanted);
@@ -255,6 +257,7 @@ class Journal {
   bool has_work_ = false;
   uint64_t commits_begun_ = 0;
   Duration last_commit_time_{};
+  Duration last_seal_time_{};
   Time persisting_since_ = kNever;
   GroupCommitDelay commit_delay_;
   bool wants_checkpoint_ = false;  // However short the log is.

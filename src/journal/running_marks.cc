@@ -11,7 +11,7 @@ namespace {
 // the ends of an extent, and the block beside the other.
 std::vector<NvmWrite> numbered(const std::array<NvmWrite, 2>& marks, uint64_t number) {
   NvmWrite mark = marks[number % 2];
-  mark.data.replace(mark.data.size() - sizeof number, sizeof number, view_of(number));
+  mark.data.edit().replace(mark.data.size() - sizeof number, sizeof number, view_of(number));
   const std::array twins{marks[1].offset - kBlockSize, marks[0].offset + kBlockSize};
   if (twins[0] <= twins[1]) return {mark};  // The extent has no room for them.
   return {mark, {twins[number % 2], mark.data}};
@@ -50,8 +50,8 @@ Task<std::optional<bool>> RunningMarks::is_any_on_disk(std::vector<NvmWrite> mar
   std::optional<bool> found;
   for (const NvmWrite& mark : marks) {
     Result<Bytes> read = co_await nvm_.read_uncached(mark.offset, mark.data.size());
-    if (read != mark.data) read = co_await nvm_.read_again(mark.offset, mark.data.size());
-    if (read == mark.data) co_return true;
+    if (read != mark.data.view()) read = co_await nvm_.read_again(mark.offset, mark.data.size());
+    if (read == mark.data.view()) co_return true;
     if (read) found = false;
   }
   co_return found;

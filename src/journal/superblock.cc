@@ -184,7 +184,7 @@ Task<bool> has_every_superblock(Nvm& nvm) {
 Task<Result<>> check_still_there(Nvm& nvm, std::vector<NvmWrite> marks, uint64_t commits) {
   bool has_mark = marks.empty();
   for (const auto& [offset, mark] : marks)
-    has_mark = has_mark || co_await nvm.read_uncached(offset, mark.size()) == mark;
+    has_mark = has_mark || co_await nvm.read_uncached(offset, mark.size()) == mark.view();
   for (const uint64_t offset : offsets_on(nvm.size())) {
     const Result<Bytes> sector = co_await nvm.read_uncached(offset, kSectorSize);
     const auto copy = sector && has_mark ? decode(*sector) : std::nullopt;

@@ -320,7 +320,7 @@ class HalfRefilledCopy : public DamagedCopies {
     const auto segments = pages_by_segment();
     for (PoolServer* server : cluster.pool()) {
       server->computer().disk.on_write = [this, server](const NvmWrite& write) {
-        writes.push_back({server, write.data, server->computer().disk.durable()});
+        writes.push_back({server, Bytes(write.data), server->computer().disk.durable()});
       };
     }
     for (size_t i = 0; const auto& [segment, pages] : segments) {

@@ -46,7 +46,7 @@ TEST_F(BlockDeviceTest, EveryWayOfReadingReturnsWhatWasWritten) {
     std::mt19937 random(io_uring ? 1 : 2);
     for (int round = 0; round < 30; ++round) {
       NvmWrite write{random() % 6 * kPageSize, Bytes((1 + random() % 3) * kPageSize, '\0')};
-      std::ranges::generate(write.data, std::ref(random));
+      std::ranges::generate(write.data.edit(), std::ref(random));
       expected.replace(write.offset, write.data.size(), write.data);
       ASSERT_TRUE(loop.run(nvm->persist({write})));
       ASSERT_TRUE(loop.run(nvm->read(0, expected.size())) == expected);

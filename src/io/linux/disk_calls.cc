@@ -162,8 +162,8 @@ int write_all(int file, std::span<const NvmWrite> writes, bool direct) {
   for (const NvmWrite& write : writes) {
     if (runs.empty() || runs.back().end != write.offset)
       runs.push_back({write.offset, write.offset});
-    std::span bytes(const_cast<char*>(write.data.data()), write.data.size());  // As iovec wants.
-    if (direct) {
+    std::span bytes(const_cast<char*>(write.data.begin()), write.data.size());  // As iovec wants.
+    if (direct && reinterpret_cast<uintptr_t>(bytes.data()) % kPageSize != 0) {
       bytes = copies.emplace_back(write.offset, bytes.size()).all();
       std::ranges::copy(write.data, bytes.begin());
     }

@@ -108,6 +108,16 @@ TEST_P(NvmModeTest, ReadsAShortLastPagePastTheCacheEvenBeforeItsFirstWrite) {
   EXPECT_EQ(reaches_device(options.size - 1, "z"), has_device);
 }
 
+TEST_P(NvmModeTest, WritesSlicesOfASharedBufferWhetherOrNotTheyAreAligned) {
+  const SharedBytes buffer = SharedBytes::aligned(4 * kPageSize);
+  for (size_t i = 0; char& byte : buffer.span()) byte = static_cast<char>(i++ % 251);
+  const SharedBytes aligned = buffer.slice(kPageSize, 2 * kPageSize);
+  const SharedBytes unaligned = buffer.slice(3, kPageSize);
+  const auto nvm = open().value();
+  ASSERT_TRUE(loop.run(nvm->persist({{0, aligned}, {2 * kPageSize, unaligned}})));
+  EXPECT_EQ(read(*nvm, 0, 3 * kPageSize), Bytes(aligned) + Bytes(unaligned));
+}
+
 TEST_P(NvmModeTest, KeepsManyRunsAndReadsAnyRange) {
   Bytes expected(options.size, '\0');
   std::vector<NvmWrite> writes;

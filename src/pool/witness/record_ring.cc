@@ -139,7 +139,7 @@ std::vector<NvmWrite> RecordRing::append(uint64_t number, const pb::LoggedRecord
     const uint64_t offset = offsets_[end_ % size() / extent_bytes_] + end_ % extent_bytes_;
     if (writes.empty() || writes.back().offset + writes.back().data.size() != offset)
       writes.push_back({.offset = offset});
-    writes.back().data += rest.substr(0, kBlockSize);
+    writes.back().data.edit() += rest.substr(0, kBlockSize);
   }
   return writes;
 }

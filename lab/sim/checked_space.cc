@@ -187,12 +187,24 @@ SealedPage CheckedSpace::seal(PageNo page, PackedPage contents, uint32_t salt) {
   return sealed;
 }
 
+std::vector<SealedPage> CheckedSpace::seal_batch(std::span<const PageToSeal> pages, uint32_t salt) {
+  std::vector<PageToSeal> in_vm;
+  for (const auto& [page, packed] : pages) {
+    last_in_batch_[page].bytes = packed;
+    in_vm.push_back({model_.in_vm(page), packed});
+  }
+  std::vector<SealedPage> sealed = vm_.memory.batches.seal_batch(in_vm, salt);
+  for (size_t i = 0; i < pages.size(); ++i) sealed[i].page = pages[i].page;
+  return sealed;
+}
+
 Task<Result<size_t>> CheckedSpace::swap_out(std::span<const SealedPage> pages, Time deadline) {
   const Duration timeout = deadline - loop_.now();
   std::vector<SealedPage> in_vm(pages.begin(), pages.end());
   std::list<Write> writes;
   for (SealedPage& one : in_vm) {
-    writes.emplace_back(*this, one.page, one.contents);
+    const bool has_contents = !one.contents.bytes.empty();
+    writes.emplace_back(*this, one.page, has_contents ? one.contents : last_in_batch_.at(one.page));
     one.page = model_.in_vm(one.page);
   }
   const Result<size_t> stored = co_await vm_.memory.batches.swap_out(in_vm, deadline);

@@ -39,6 +39,7 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
   Task<Result<SwappedIn>> swap_in(PageNo page, Need need) override;
   Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) override;
   SealedPage seal(PageNo page, PackedPage contents, uint32_t salt) override;
+  std::vector<SealedPage> seal_batch(std::span<const PageToSeal> pages, uint32_t salt) override;
   Task<Result<size_t>> swap_out(std::span<const SealedPage> pages, Time deadline) override;
   Task<Result<>> free(PageRange pages, Time deadline) override;
   void prefetch(PageNo page);
@@ -108,6 +109,7 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
   // While a page is resident in the guest, the host may or may not drop its swap-cache copy. The
   // model records that as a change to zeros that is never acknowledged.
   std::map<PageNo, PageModel::Ticket> resident_;
+  std::map<PageNo, PackedPage> last_in_batch_;  // Since a batch may leave out the contents.
 };
 
 }  // namespace tierswap::sim

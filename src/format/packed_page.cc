@@ -37,27 +37,33 @@ size_t expand_zstd(ByteView packed, std::span<char, kPageSize> page) {
   return ZSTD_decompressDCtx(context.get(), page.data(), kPageSize, packed.data(), packed.size());
 }
 
-Form form_of(ByteView packed) {
+}  // namespace
+
+Form PackedPage::form_of(ByteView packed) {
   if (packed.empty()) return Form::zeros;
   if (packed.size() == kPageSize) return Form::raw;
   return packed.starts_with(kZstdMagic) ? Form::zstd : Form::lz4;
 }
 
-}  // namespace
-
-Form PackedPage::form() const { return form_of(bytes); }
-
-PackedPage pack(ByteView page, Effort effort) {
+size_t append_packed(ByteView page, Effort effort, Bytes& packed) {
   ensure(page.size() == kPageSize, "only whole pages are packed");
-  if (page == ByteView(kZeros.data(), kPageSize)) return {};
+  if (page == ByteView(kZeros.data(), kPageSize)) return 0;
   Buffer out;
   const size_t length =
       effort == Effort::quick ? compress_quickly(page, out) : compress_thoroughly(page, out);
-  return {length > kMaxCompressedBytes ? Bytes(page) : Bytes(out.data(), length)};
+  const ByteView result = length > kMaxCompressedBytes ? page : ByteView(out.data(), length);
+  packed += result;
+  return result.size();
+}
+
+PackedPage pack(ByteView page, Effort effort) {
+  PackedPage packed;
+  append_packed(page, effort, packed.bytes);
+  return packed;
 }
 
 bool unpack(ByteView packed, std::span<char, kPageSize> page) {
-  switch (form_of(packed)) {
+  switch (PackedPage::form_of(packed)) {
     case Form::zeros:
       std::ranges::fill(page, 0);
       return true;

@@ -12,7 +12,8 @@ struct PackedPage {
 
   Bytes bytes;
 
-  Form form() const;
+  static Form form_of(ByteView packed);
+  Form form() const { return form_of(bytes); }
   bool is_zero() const { return bytes.empty(); }
 };
 
@@ -20,6 +21,8 @@ struct PackedPage {
 enum class Effort : uint8_t { quick, thorough };
 
 PackedPage pack(ByteView page, Effort effort = Effort::quick);
+// The same, at the end of `packed`. Returns how many bytes it added, which is none for zeros.
+size_t append_packed(ByteView page, Effort effort, Bytes& packed);
 
 // False if `packed` did not come from pack().
 [[nodiscard]] bool unpack(ByteView packed, std::span<char, kPageSize> page);

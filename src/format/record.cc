@@ -3,6 +3,8 @@
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
 
+#include <algorithm>
+
 #include "format/gcm_context.h"
 #include "format/plain.h"
 
@@ -50,16 +52,23 @@ uint64_t RecordCipher::sign_guest(uint64_t guest) const {
 
 Bytes RecordCipher::seal(PageNo page, Version version, uint32_t salt, const PackedPage& contents,
                          uint32_t guest) const {
-  RecordHeader header{.packed_bytes = static_cast<uint32_t>(contents.bytes.size()),
+  Bytes record(record_bytes(contents.bytes.size()), '\0');
+  seal_into(record, page, version, salt, contents.bytes, guest);
+  return record;
+}
+
+void RecordCipher::seal_into(std::span<char> record, PageNo page, Version version, uint32_t salt,
+                             ByteView packed, uint32_t guest) const {
+  ensure(record.size() == record_bytes(packed.size()), "a record fills its place");
+  RecordHeader header{.packed_bytes = static_cast<uint32_t>(packed.size()),
                       .page = page,
                       .vm = vm_,
                       .version = version,
-                      .salt = salt << 2 | std::to_underlying(contents.form()),
+                      .salt = salt << 2 | std::to_underlying(PackedPage::form_of(packed)),
                       .guest = guest};
-  Bytes record(record_bytes(header.packed_bytes), '\0');
-  ensure(crypt(header, contents.bytes, &record[sizeof(header)], true), "encryption succeeds");
-  record.replace(0, sizeof(header), view_of(header));
-  return record;
+  ensure(crypt(header, packed, &record[sizeof(header)], true), "encryption succeeds");
+  std::ranges::copy(view_of(header), record.begin());
+  std::ranges::fill(record.subspan(sizeof(header) + packed.size()), '\0');
 }
 
 std::optional<PackedPage> RecordCipher::open(PageNo page, Version version, ByteView record) const {

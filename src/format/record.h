@@ -49,6 +49,9 @@ class RecordCipher {
   // form is part of the nonce. The salt is random, as a second line of defence.
   Bytes seal(PageNo page, Version version, uint32_t salt, const PackedPage& contents,
              uint32_t guest = 0) const;
+  // The same, into memory that has the record's size.
+  void seal_into(std::span<char> record, PageNo page, Version version, uint32_t salt,
+                 ByteView packed, uint32_t guest) const;
   // Empty unless the record is exactly this version of this page.
   std::optional<PackedPage> open(PageNo page, Version version, ByteView record) const;
   // Shows that this VM's host has issued the id to a memory guest.

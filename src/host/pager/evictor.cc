@@ -91,7 +91,6 @@ Task<> Evictor::evict(std::vector<PageNo> pages, bool is_arriving) {
   ++batches_on_workers_;
   co_await workers_.offload([&] {
     take_snapshots(victims, untouched(pages, max_spared), salt);
-    join_records(victims);
     check_local_copies(victims);
   });
   --batches_on_workers_;
@@ -110,18 +109,6 @@ Task<> Evictor::evict(std::vector<PageNo> pages, bool is_arriving) {
   if (unchecked.empty()) co_return;
   co_await check_pool_copies(unchecked);
   settle(unchecked, chosen);
-}
-
-void Evictor::join_records(std::span<Victim> victims) {
-  auto changed = victims | std::views::filter([](const Victim& victim) {
-                   return victim.outcome == Victim::Outcome::changed;
-                 });
-  std::vector<ByteView> records;
-  uint64_t bytes = 0;
-  for (const Victim& victim : changed) bytes += records.emplace_back(victim.sealed.record).size();
-  if (bytes < JoinedRecords::kMinBytes) return;
-  const auto batch = std::make_shared<JoinedRecords>(records);
-  for (Victim& victim : changed) victim.sealed.batch = batch;
 }
 
 // On a worker, with one batch of reads.
@@ -208,31 +195,50 @@ void Evictor::take_snapshots(std::span<Victim> victims, std::span<const PageNo> 
     }
   }
   const std::vector<PageNo> pinned = memory_.pinned(are_protected);
-  for (const PageRange run : runs_of(are_protected)) {
+  std::vector<PageNo> readable;
+  std::ranges::set_difference(are_protected, pinned, std::back_inserter(readable));
+  for (const PageNo page : pinned) victims_in({page, 1})[0].outcome = Victim::Outcome::pinned;
+  thread_local Bytes packed;  // It stays in the worker's cache, as does each short read.
+  packed.clear();
+  for (const PageRange run : runs_of(readable)) {
     const std::span in_run = victims_in(run);
     for (uint32_t i = 0; i < run.count;) {
-      const Bytes bytes = memory_.read({run.first + i, run.count - i});
+      const uint32_t end = std::min(i + tuning::kSnapshotReadPages, run.count);
+      const Bytes bytes = memory_.read({run.first + i, end - i});
       for (size_t at = 0; at < bytes.size(); at += kPageSize)
-        take_snapshot(in_run[i++], ByteView(bytes).substr(at, kPageSize), salt);
+        take_snapshot(in_run[i++], ByteView(bytes).substr(at, kPageSize), packed);
       // An unreadable page stays where it is, so that the kernel tells its guest of the error.
-      ++i;
+      if (i < end) ++i;
     }
   }
-  for (const PageNo page : pinned) victims_in({page, 1})[0].outcome = Victim::Outcome::pinned;
+  seal_changed(victims, packed, salt);
 }
 
-void Evictor::take_snapshot(Victim& victim, ByteView bytes, uint32_t salt) const {
-  PackedPage contents = pack(bytes, victim.effort);
-  if (contents.is_zero()) {
-    victim.outcome = Victim::Outcome::zeros;
-  } else if (victim.origin.version != Version::none &&
-             victim.origin.fingerprint == fingerprint_of(bytes)) {
-    victim.outcome = Victim::Outcome::unchanged;
-    victim.sealed.contents = std::move(contents);
+// A changed page is added to `packed`.
+void Evictor::take_snapshot(Victim& victim, ByteView bytes, Bytes& packed) {
+  if (victim.origin.version != Version::none &&
+      victim.origin.fingerprint == fingerprint_of(bytes)) {
+    victim.sealed.contents = pack(bytes, victim.effort);
+    victim.outcome =
+        victim.sealed.contents.is_zero() ? Victim::Outcome::zeros : Victim::Outcome::unchanged;
   } else {
-    victim.outcome = Victim::Outcome::changed;
-    victim.sealed = writer_.seal(victim.page, std::move(contents), salt);
+    victim.packed_bytes = append_packed(bytes, victim.effort, packed);
+    victim.outcome = victim.packed_bytes == 0 ? Victim::Outcome::zeros : Victim::Outcome::changed;
   }
+}
+
+void Evictor::seal_changed(std::span<Victim> victims, ByteView packed, uint32_t salt) const {
+  auto changed = victims | std::views::filter([](const Victim& victim) {
+                   return victim.outcome == Victim::Outcome::changed;
+                 });
+  std::vector<PageToSeal> pages;
+  pages.reserve(victims.size());
+  for (const Victim& victim : changed) {
+    pages.push_back({victim.page, packed.substr(0, victim.packed_bytes)});
+    packed.remove_prefix(victim.packed_bytes);
+  }
+  std::vector<SealedPage> sealed = writer_.seal_batch(pages, salt);
+  for (auto next = sealed.begin(); Victim & victim : changed) victim.sealed = std::move(*next++);
 }
 
 // Cancels the eviction, or takes the page as saved. False, with nothing done, if neither applies.

@@ -51,6 +51,7 @@ class Evictor {
     Effort effort;
     // The rest is its snapshot. A touched page has been used since it was last scanned, and stays.
     Outcome outcome = Outcome::touched;
+    uint32_t packed_bytes = 0;   // Of a changed page.
     SealedPage sealed;           // An unchanged page has only its contents here.
     bool has_good_copy = false;  // Of such a page: its stored copy has just read as those.
 
@@ -68,8 +69,8 @@ class Evictor {
   Task<> evict(std::vector<PageNo> pages, bool is_arriving);
   std::vector<PageNo> untouched(std::span<const PageNo> pages, uint32_t max_spared) const;
   void take_snapshots(std::span<Victim> victims, std::span<const PageNo> idle, uint32_t salt) const;
-  void take_snapshot(Victim& victim, ByteView bytes, uint32_t salt) const;
-  static void join_records(std::span<Victim> victims);
+  static void take_snapshot(Victim& victim, ByteView bytes, Bytes& packed);
+  void seal_changed(std::span<Victim> victims, ByteView packed, uint32_t salt) const;
   void check_local_copies(std::span<Victim> victims) const;
   Task<> check_pool_copies(std::span<Victim> victims);
   void settle(std::span<Victim> victims, Time chosen);

@@ -131,6 +131,8 @@ constexpr Duration kAllPinnedTime = 2s;
 constexpr uint32_t kMinOverdraftFrames = 1024;
 // One guest's burst of evictions takes no more workers than this, so other guests keep their cores.
 constexpr uint32_t kMaxSnapshotJobs = 2;
+// Victims are read so many at a time, which is just within what the allocator caches for a thread.
+constexpr uint32_t kSnapshotReadPages = 7;
 // A victim that the guest has touched lately is spared. Each eviction allows this many more to be,
 // up to a limit.
 constexpr int64_t kSparesPerEviction = 4;

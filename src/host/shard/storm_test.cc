@@ -32,15 +32,13 @@ struct StormingHost : testing::Test {
     return vms.back();
   }
   static PackedPage contents_of(PageNo page) { return {TestOwner::contents(page, kPageSize)}; }
-  static std::vector<SealedPage> joined_batch(MemoryBackend& vm, PageNo first) {
-    std::vector<SealedPage> pages;
-    for (PageNo page = first; page < first + kBatchPages; ++page)
-      pages.push_back(vm.batches.seal(page, contents_of(page), 0));
-    std::vector<ByteView> records;
-    for (const SealedPage& one : pages) records.push_back(one.record);
-    const auto batch = std::make_shared<JoinedRecords>(records);
-    for (SealedPage& one : pages) one.batch = batch;
-    return pages;
+  static std::vector<SealedPage> joined_batch(MemoryBackend& vm, PageNo first,
+                                              PageNo count = kBatchPages) {
+    std::deque<PackedPage> contents;
+    std::vector<PageToSeal> pages;
+    for (PageNo page = first; page < first + count; ++page)
+      pages.push_back({page, contents.emplace_back(contents_of(page)).bytes});
+    return vm.batches.seal_batch(pages, 0);
   }
   void store(MemoryBackend& vm, std::span<const SealedPage> pages) {
     while (!pages.empty()) {
@@ -82,6 +80,37 @@ TEST_F(StormingHost, KeepsJoinedAndSingleRecordsThroughALossOfPower) {
     ASSERT_TRUE(read);
     EXPECT_EQ(read->contents.bytes, page % (3 * kBatchPages) == 5 ? "" : contents_of(page).bytes);
   }
+}
+
+TEST_F(StormingHost, StoresALongBatchInSeveralBuffersAcrossTheEndsOfExtents) {
+  constexpr PageNo kPages = 1000;
+  MemoryBackend& vm = add_vm("vm", 16 * kMiB);
+  const std::vector<SealedPage> pages = joined_batch(vm, 0, kPages);
+  store(vm, pages);
+  const auto whole =
+      std::ranges::count_if(pages, [](const SealedPage& one) { return one.batch->blocks.empty(); });
+  EXPECT_GT(whole, kPages / 4);
+  EXPECT_LT(whole, kPages);
+  computer.lose_power();
+  shard.reset();
+  computer.boot();
+  start();
+  for (PageNo page = 0; page < kPages; ++page) {
+    const auto read = world.run(vms[0].space.swap_in(page, Need::read));
+    ASSERT_TRUE(read);
+    EXPECT_EQ(read->contents.bytes, contents_of(page).bytes);
+  }
+}
+
+TEST_F(StormingHost, KeepsNoContentsThatTheFullDramTierWouldRefuseUntilTheVmReads) {
+  MemoryBackend& vm = add_vm("vm", 16 * kMiB);
+  fill(vm, 60 * kBatchPages);
+  const std::vector<SealedPage> pages = joined_batch(vm, 0);
+  EXPECT_EQ(pages[0].contents.bytes, "");
+  store(vm, pages);
+  EXPECT_EQ(world.run(vm.space.swap_in(0, Need::read)).value().contents.bytes,
+            contents_of(0).bytes);
+  EXPECT_EQ(joined_batch(vm, 0)[0].contents.bytes, contents_of(0).bytes);
 }
 
 TEST_F(StormingHost, MakesRoomForTheBurstOfANewGuestBeforehand) {

@@ -128,6 +128,7 @@ void Vm::note_swap_in(PageNo page, Need need, Tier from, Duration took) {
   ++swap_ins_;
   stall_.on_page_swapped();
   dram_offers_ = std::min(dram_offers_ + tuning::kDramOffersPerSwapIn, tuning::kMaxDramOffers);
+  keeps_contents_.store(true, std::memory_order_relaxed);
   ++reads.swap_ins;
   if (need == Need::prefetch) return;
   reads.demand_latency.record(took);
@@ -159,6 +160,20 @@ SealedPage Vm::seal(PageNo page, PackedPage contents, uint32_t salt) {
   return {page, version, std::move(contents), std::move(record)};
 }
 
+std::vector<SealedPage> Vm::seal_batch(std::span<const PageToSeal> pages, uint32_t salt) {
+  uint64_t last = last_version_.fetch_add(pages.size());
+  std::vector<SealedPage> sealed =
+      seal_joined(pages, [&](const PageToSeal& one, std::span<char> record) {
+        const Version version{++last};
+        state_.cipher.seal_into(record, one.page, version, salt, one.packed, state_.guest_mark);
+        return version;
+      });
+  if (keeps_contents_.load(std::memory_order_relaxed)) {
+    for (size_t i = 0; i < pages.size(); ++i) sealed[i].contents.bytes = pages[i].packed;
+  }
+  return sealed;
+}
+
 // A memory guest is admitted only if its quota suffices. So it meets the quota only until its stale
 // copies have been freed, or its swap-cache copies dropped, and is refused only if that lasts.
 Task<Result<size_t>> Vm::swap_out(std::span<const SealedPage> pages, Time deadline) {
@@ -182,11 +197,20 @@ Task<Result<size_t>> Vm::swap_out(std::span<const SealedPage> pages, Time deadli
              index_writer_.last_commit_time() >= tuning::kSlowCommitTime) {
     stall_.add(pb::HOST_SPEED, loop_.now() - start, loop_.now());
   }
-  for (const SealedPage& one : pages.first(stored.value_or(0))) {
-    if (state_.table.get(one.page).version == one.version)
-      note_swap_out(one.page, one.contents, Change::dirty);
-  }
+  note_stored(pages.first(stored.value_or(0)));
   co_return stored;
+}
+
+void Vm::note_stored(std::span<const SealedPage> pages) {
+  const Time now = loop_.now();
+  for (const SealedPage& one : pages) {
+    if (state_.table.get(one.page).version != one.version) continue;
+    note_swap_out(one.page, Change::dirty, now);
+    if (!one.contents.bytes.empty()) offer_to_dram(one.page, one.contents);
+  }
+  static const PackedPage kLargest{Bytes(kPageSize, '\0')};
+  keeps_contents_.store(dram_offers_ > 0 || dram_.has_room_for(kLargest),
+                        std::memory_order_relaxed);
 }
 
 bool Vm::swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) {
@@ -200,17 +224,21 @@ bool Vm::swap_out_unchanged(PageNo page, Version version, const PackedPage& cont
     rare_path<"host: an unchanged page is written, since its pool copies may be gone">();
     return false;
   }
-  note_swap_out(page, contents, Change::clean);
+  note_swap_out(page, Change::clean, loop_.now());
+  offer_to_dram(page, contents);
   consider_promoting(page, contents);
   return true;
 }
 
-void Vm::note_swap_out(PageNo page, const PackedPage& contents, Change change) {
+void Vm::note_swap_out(PageNo page, Change change, Time now) {
   ++swap_outs_;
   stall_.on_page_swapped();
-  state_.ranking->on_swap_out(state_.table.heat(page), change, loop_.now());
-  // Replacing a page of the DRAM tier costs the loop more than storing one does. That is wasted on
-  // a VM which only writes, as in a storm, so replacements are earned by swap-ins.
+  state_.ranking->on_swap_out(state_.table.heat(page), change, now);
+}
+
+// Replacing a page of the DRAM tier costs the loop more than storing one does. That is wasted on a
+// VM which only writes, as in a storm, so replacements are earned by swap-ins.
+void Vm::offer_to_dram(PageNo page, const PackedPage& contents) {
   if (!dram_.has_room_for(contents)) {
     if (dram_offers_ == 0) return;
     --dram_offers_;

@@ -43,6 +43,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   void consider_promoting(PageNo page, const PackedPage& contents) override;
 
   SealedPage seal(PageNo page, PackedPage contents, uint32_t salt) override;
+  std::vector<SealedPage> seal_batch(std::span<const PageToSeal> pages, uint32_t salt) override;
   Task<Result<size_t>> swap_out(std::span<const SealedPage> pages, Time deadline) override;
 
   bool is_in_pool(PageNo page) const override {
@@ -93,7 +94,9 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   Task<Result<FetchedPage>> fetch(PageNo page, Need need, Asker asker = Asker::client);
   Task<Result<FetchedPage>> fetch_recorded(PageNo page, Need need);
   void note_read(PageNo page, Tier from, const PackedPage& contents);
-  void note_swap_out(PageNo page, const PackedPage& contents, Change change);
+  void note_stored(std::span<const SealedPage> pages);
+  void note_swap_out(PageNo page, Change change, Time now);
+  void offer_to_dram(PageNo page, const PackedPage& contents);
   Task<> free_local_pages(PageRange pages, Time deadline);
   Task<> fetch_into_dram(PageNo page);
   Task<> drop_unwanted_copies();
@@ -131,6 +134,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   uint64_t swap_ins_ = 0;
   uint64_t swap_outs_ = 0;
   uint32_t dram_offers_ = 0;
+  std::atomic<bool> keeps_contents_ = true;  // Of batches: the DRAM tier would take some.
   Duration waited_{};
   StallMeter stall_;
   WindowedCounter recent_wait_ns_{loop_, kStallWindow, [this] { return waited_.count(); }};

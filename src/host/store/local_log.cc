@@ -1,5 +1,7 @@
 #include "host/store/local_log.h"
 
+#include <ranges>
+
 #include "base/deferred.h"
 #include "base/rare_path.h"
 #include "host/store/tuning.h"
@@ -82,21 +84,22 @@ bool LocalLog::append(Writer writer, VmState& vm, PageNo page, Version version, 
 }
 
 // Whole blocks have no edges or surroundings to keep.
-bool LocalLog::append_batch(VmState& vm, std::span<const SealedPage> pages) {
+size_t LocalLog::append_batch(VmState& vm, std::span<const SealedPage> pages) {
   JoinedRecords* batch = pages[0].batch.get();
+  if (!batch || batch->blocks.empty() || batch->count > pages.size()) return 0;
+  pages = pages.first(batch->count);
   const auto is_in_batch = [batch](const SealedPage& one) { return one.batch.get() == batch; };
-  if (!batch || batch->blocks.empty() || batch->count != pages.size() ||
-      !std::ranges::all_of(pages, is_in_batch) || ready_bytes() < paced_bytes() ||
-      is_down_to_reserve())
-    return false;
+  if (!std::ranges::all_of(pages | std::views::reverse, is_in_batch) ||
+      ready_bytes() < paced_bytes() || is_down_to_reserve())
+    return 0;
   std::optional<Gap> gap = take_gap(Writer::guest, pages[0].record.size());
-  if (!gap) return false;
+  if (!gap) return 0;
   const ExtentId id = gap->extent;
   uint32_t offset = round_up(gap->begin, kBlockSize);
   const uint32_t end = offset + batch->blocks.size();
   if (end + kMaxRecordBytes > gap->end) {
     gaps_.add(std::move(*gap));
-    return false;
+    return 0;
   }
   Extent& extent = open_.at(id).extent;
   extent.wasted_bytes += end - gap->begin - batch->record_bytes;
@@ -115,7 +118,7 @@ bool LocalLog::append_batch(VmState& vm, std::span<const SealedPage> pages) {
     offset += length;
   }
   unplaced_length_ = 0;
-  return true;
+  return pages.size();
 }
 
 uint64_t LocalLog::free_extent_bytes() const {

@@ -62,9 +62,9 @@ class LocalLog {
   // Adds the record, and the change that points the page to it, to the journal's next commit.
   // Returns false, with nothing changed, if there is no room.
   bool append(Writer writer, VmState& vm, PageNo page, Version version, ByteView record);
-  // The same for all of a guest's pages, without a copy. It succeeds only if they are a whole batch
-  // whose records are joined, and if the gap that the first would go into takes them all.
-  bool append_batch(VmState& vm, std::span<const SealedPage> pages);
+  // The same, without a copy, for the joined records that a guest's pages begin with. Returns their
+  // number. That is zero unless they are all there, and the gap for the first takes them all.
+  size_t append_batch(VmState& vm, std::span<const SealedPage> pages);
   // Returns false once the write timeout has expired. Otherwise there may be room now.
   Task<bool> wait_for_room(VmId vm, Deadline timeout);
   bool has_waiting_writers() const { return !writers_.empty(); }

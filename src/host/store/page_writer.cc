@@ -72,6 +72,7 @@ Task<Result<size_t>> PageWriter::store(VmState& vm, std::span<const SealedPage> 
   if (wanted && on_background_change)
     on_background_change(vm.id(), pages[0].page, BackgroundChange::promotion);
   std::vector<PageRange> ranges;
+  ranges.reserve(pages.size());
   for (const SealedPage& one : pages) ranges.push_back({one.page, 1});
   const bool needs_recording = !wanted && vm.is_swap_disk();
   // That refusal needs no other node.
@@ -112,16 +113,19 @@ Task<Result<size_t>> PageWriter::store(VmState& vm, std::span<const SealedPage> 
 }
 
 size_t PageWriter::append(VmState& vm, std::span<const SealedPage> pages) {
-  size_t count = 0;
   const bool fits_quota =
       vm.used_pages() + vm.incoming_pages + pages.size() <= vm.spec.quota_bytes() / kPageSize;
-  if (fits_quota && local_.append_batch(vm, pages)) return pages.size();
-  for (const SealedPage& one : pages) {
-    if (exceeds_quota(vm, one.page) || (count > 0 && index_writer_.next_commit_is_full()) ||
-        !local_.append(LocalLog::Writer::guest, vm, one.page, one.version, one.record)) {
+  size_t count = 0;
+  while (count < pages.size() && (count == 0 || !index_writer_.next_commit_is_full())) {
+    const SealedPage& next = pages[count];
+    if (const size_t joined = fits_quota ? local_.append_batch(vm, pages.subspan(count)) : 0) {
+      count += joined;
+    } else if (!exceeds_quota(vm, next.page) &&
+               local_.append(LocalLog::Writer::guest, vm, next.page, next.version, next.record)) {
+      ++count;
+    } else {
       break;
     }
-    ++count;
   }
   return count;
 }

@@ -58,6 +58,12 @@ class BatchWriter {
 
   // Any thread may call it. The contents are not zeros, and the salt is random.
   virtual SealedPage seal(PageNo page, PackedPage contents, uint32_t salt) = 0;
+  // The same for many pages, in their order, and with fewer copies. It may leave out the contents.
+  virtual std::vector<SealedPage> seal_batch(std::span<const PageToSeal> pages, uint32_t salt) {
+    std::vector<SealedPage> sealed;
+    for (const auto& [page, packed] : pages) sealed.push_back(seal(page, {Bytes(packed)}, salt));
+    return sealed;
+  }
   // As SwapSpace::swap_out() for the first of these distinct pages. It also stores those after it
   // for which there is room at once. Returns how many are durable; the rest are unchanged.
   // At the quota, a memory guest first waits about a second for room.

@@ -13,10 +13,16 @@ namespace {
 
 using testing::ElementsAre;
 using testing::EndsWith;
-using testing::FieldsAre;
+using testing::Field;
 using testing::IsEmpty;
 
 constexpr int64_t kPagesPerMiB = kMiB / kPageSize;
+
+auto is_enclosure(const char* name, int64_t limit_mib, int64_t used_mib) {
+  return AllOf(Field(&Enclosure::name, EndsWith(name)),
+               Field(&Enclosure::limit, limit_mib * kPagesPerMiB),
+               Field(&Enclosure::used, used_mib * kPagesPerMiB));
+}
 
 class CgroupsTest : public testing::Test {
  protected:
@@ -52,10 +58,8 @@ TEST_F(CgroupsTest, FindsTheLimitOfEachAncestorAndLeavesCachedFilesOut) {
   write("sys/fs/cgroup/machines/web/memory.high", "max");
   use("machines/web", 100, 20);
   write("sys/fs/cgroup/machines/web/libvirt/memory.max", "max");
-  EXPECT_THAT(
-      limits().value(),
-      ElementsAre(FieldsAre(EndsWith("/machines"), (3200 - 82) * kPagesPerMiB, 1000 * kPagesPerMiB),
-                  FieldsAre(EndsWith("/web"), (640 - 42) * kPagesPerMiB, 100 * kPagesPerMiB)));
+  EXPECT_THAT(limits().value(), ElementsAre(is_enclosure("/machines", 3200 - 82, 1000),
+                                            is_enclosure("/web", 640 - 42, 100)));
 }
 
 TEST_F(CgroupsTest, TheLimitOfANamespacesTopBindsOnlyThoseInside) {

@@ -188,7 +188,7 @@ class TierswapServer(Server):
     def prepare(self):
         heap, cluster = self.setup.heap, self.folder / "cluster"
         options = {"--hosts": 1, "--pool-nodes": 2, "--etcd-nodes": 1, "--host-nvm": 2 * heap, "--pool-node-nvm": 256 * MIB,
-                   "--host-dram": f"{int(self.budget.heap * DRAM_TIER_SHARE) // MIB}MiB", **self.options}
+                   "--host-dram": f"{int(self.budget.heap * DRAM_TIER_SHARE) // MIB}MiB", "--sharing": "all", **self.options}
         words = [name if value == "" else f"{name}={value}" for name, value in options.items()]
         up = start(self, [self.tierswap, "up", "--dir", cluster, *words], self.setup.daemon_cores, stdout=self.log, stderr=self.log)
         self.wait_until((cluster / "cluster.json").exists, up)

@@ -12,7 +12,10 @@ uint64_t BudgetAudit::budget_pages() const {
   uint64_t entitled = options.dram_bytes / kPageSize;
   uint64_t minimums =
       entitled / (options.sharing == Sharing::none ? 1 : tuning::kDramTierPerMinimum);
-  for (const auto& [name, tenant] : host_.tenants) entitled += tenant.entitled_pages();
+  for (const auto& [name, tenant] : host_.tenants) {
+    const bool may_hold_all = options.sharing == Sharing::machine && tenant.entitled_pages() > 0;
+    entitled += may_hold_all ? tenant.model.pages.size() : tenant.entitled_pages();
+  }
   if (options.memory_cap_bytes == 0) return entitled;
   for (auto& [name, tenant] : host_.tenants) minimums += tenant.minimum_pages();
   return std::min(entitled, std::max(options.memory_cap_bytes / kPageSize, minimums));

@@ -39,6 +39,11 @@ ShardOptions Host::options_for_this_start() const {
                           is_moving_ || move_may_be_forgotten,
                           BootId{std::to_underlying(machine_id()) << 32 | kernel_boots}};
   if (!runs_on_clones) options.hardware = HardwareId{std::to_underlying(machine_id())};
+  options.machine_reader = [this] {
+    const int64_t reserve = -MachineMemory().room_for_loans();
+    const auto held = static_cast<int64_t>(budget_audit.held_pages());
+    return MachineMemory{.available = reserve + lendable_pages - held};
+  };
   if (runs_with_wrong_secret_) options.secret[0] ^= 1;
   return options;
 }

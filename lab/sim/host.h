@@ -69,6 +69,9 @@ class Host final : public Node {
   // Of its power losses. After the others, it serves again while the faults that came with that
   // one still last, and not 33 s later.
   double share_of_new_boot_ids = 0;
+  // What its machine's other programs leave for guests and the DRAM tier, beside the reserve for
+  // loans. It matters only with Sharing::machine.
+  int64_t lendable_pages = 0;
   AllowedFailures allowed_failures;
   bool may_lack_drops = false;  // etcd has lost some that only it had, since the cluster healed.
   CommitCounter began_serving_at;

@@ -35,7 +35,7 @@ Plan Plan::draw(Random& random) {
   plan.fault_rounds = random.between(1, 3);
   plan.fault_round_time = random.spread(2s, 6s) / plan.fault_rounds;
   plan.fault_gap = random.spread(50ms, 1s);
-  plan.sharing = random.one_of({Sharing::none, Sharing::dram_tier, Sharing::all, Sharing::all});
+  plan.sharing = random.one_of({Sharing::none, Sharing::dram_tier, Sharing::all, Sharing::machine});
   plan.catalog_part_segments = random.one_of({1U, 2U, 5U, kSegmentsPerCatalogPart});
   plan.new_boot_ids = random.one_of({0.2, 0.8, 1.0});
   return plan;

@@ -68,15 +68,21 @@ struct Host {
     capacity = signed_size(memory.capacity_bytes());
     entitled = signed_size(memory.entitled_bytes());
     promised = signed_size(memory.promised_bytes());
-    needed = budget() - signed_size(memory.spare_bytes());
+    cache = signed_size(status.shard().dram().capacity_bytes());
+    const int64_t granted = signed_size(memory.budget_bytes()) - signed_size(memory.owed_bytes());
+    needed = std::max(budget(), granted) - cache - signed_size(memory.spare_bytes());
     const auto& all = status.shard().vms();
     const bool stalls = mean_stall(status.shard()) > memory.stall_target() ||
                         std::ranges::any_of(all, is_thrashing);
+    int64_t without_loans = 0;
     for (const pb::VmStatus& vm : all) {
       if (vm.resident_limit_bytes() == 0) continue;
       const Guest& guest = vms.emplace_back(vm);
       if (stalls) needed += guest.missing();
+      without_loans += guest.entitled;
     }
+    // Guests borrow whatever is free, so a loan shows a need only if they stall in spite of it.
+    if (!stalls) needed = std::min(needed, without_loans);
     needed = std::max(needed, promised);
     group_guests();
   }
@@ -107,8 +113,8 @@ struct Host {
     promised += sign * guest.minimum;
     needed += sign * guest.needed;
   }
-  // Its guests get only the sum of their entitlements, however much DRAM it has. Raises that
-  // sum towards `goal`, and returns the guest's new entitlement, or zero.
+  // Its guests can count only on the sum of their entitlements, however much DRAM it has. Raises
+  // that sum towards `goal`, and returns the guest's new entitlement, or zero.
   uint64_t entitle(const Guest& guest, int64_t goal) {
     const int64_t more =
         std::min(std::min(goal, capacity) - entitled, guest.needed - guest.entitled);
@@ -123,6 +129,7 @@ struct Host {
   int64_t capacity = 0;
   int64_t entitled = 0;
   int64_t promised = 0;
+  int64_t cache = 0;  // The DRAM tier's present share, which is not needed.
   int64_t needed = 0;
   std::vector<Guest> guests;  // Those that may still move, the smallest first.
   std::vector<Guest> vms;     // The same, with each DIMM apart.
@@ -207,7 +214,7 @@ Advice advise(const HostStatuses& statuses) {
     if (host.needs_relief()) advice.unrelieved.push_back(host.id);
     std::ranges::sort(host.vms, std::greater(), &Guest::missing);
     for (const Guest& guest : host.vms) {
-      if (const uint64_t resident = host.entitle(guest, host.needed))
+      if (const uint64_t resident = host.entitle(guest, host.needed + host.cache))
         advice.steps.push_back(step_for(guest, host.id, host.id, resident, "stalling"));
     }
   }
@@ -251,6 +258,7 @@ pb::HostStatus load_in(const pb::HostStatus& status) {
   pb::ShardStatus& shard = *load.mutable_shard();
   shard.set_serving(status.shard().serving());
   shard.set_disk_fault(status.shard().disk_fault());
+  shard.mutable_dram()->set_capacity_bytes(status.shard().dram().capacity_bytes());
   *shard.mutable_memory() = status.shard().memory();
   for (const pb::VmStatus& vm : status.shard().vms()) {
     pb::VmStatus& part = *shard.add_vms();

@@ -54,6 +54,20 @@ struct AdviceTest : testing::Test {
   Advice advice;
 };
 
+TEST_F(AdviceTest, HeadroomCountsNeitherLoansNorCache) {
+  pb::ShardStatus& shard = *add_host(100).mutable_shard();
+  add_guest("a", 10, 10);
+  shard.mutable_dram()->set_capacity_bytes(16 * kGiB);
+  shard.mutable_memory()->set_entitled_bytes(26 * kGiB);
+  shard.mutable_memory()->set_budget_bytes(32 * kGiB);
+  shard.mutable_memory()->set_spare_bytes(2 * kGiB);  // Of its loan of 6.
+  EXPECT_TRUE(steps().empty());
+  EXPECT_EQ(advice.hosts[0].headroom_bytes, 90 * kGiB);
+  shard.mutable_memory()->set_spare_bytes(9 * kGiB);
+  EXPECT_TRUE(steps().empty());
+  EXPECT_EQ(advice.hosts[0].headroom_bytes, 93 * kGiB);
+}
+
 TEST_F(AdviceTest, AFullHostThatDoesNotStallIsLeftAlone) {
   add_host(20);
   add_guest("a", 10, 10);

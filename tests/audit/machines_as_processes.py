@@ -22,7 +22,7 @@ from tests.harness.processes import TIERSWAP, module_command
 ISOLATED = "MACHINES_ISOLATED"
 ADDRESSES = [f"10.77.0.{number}" for number in range(1, 6)]
 ETCD, POOL, HOSTS = ADDRESSES[:3], ADDRESSES[:4], ADDRESSES[3:]
-SIZES = ["--host-dram=1MiB", "--host-nvm=32MiB", "--pool-node-nvm=32MiB", "--overbook=4"]
+SIZES = ["--host-dram=1MiB", "--host-nvm=32MiB", "--pool-node-nvm=32MiB", "--overbook=4", "--sharing=all"]
 FILL_S = END_S = 900
 XFS_IOC_GOINGDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
 

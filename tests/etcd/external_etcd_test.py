@@ -84,7 +84,7 @@ class ClusterOnPlainEtcd(Cluster):
             return ",".join(self.machine() for _ in range(count))
 
         self.said = tierswap("init", "--dir", self.dir, *self.etcd.init_options(), *self.folders, "--hosts", machines(self.hosts),
-                             "--pool-nodes", machines(3), "--host-dram=1MiB", "--host-nvm=8MiB", "--pool-node-nvm=64MiB").stderr
+                             "--pool-nodes", machines(3), "--host-dram=1MiB", "--host-nvm=8MiB", "--pool-node-nvm=64MiB", "--sharing=all").stderr
         (self.dir / "logs").mkdir()
         (self.scratch / "up.log").touch()  # logs() reads it.
         for config in self.dir.glob("config/*/*.toml"):

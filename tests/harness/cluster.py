@@ -15,6 +15,7 @@ from tests.harness.scratch import discard, new_folder
 class Cluster:
     """`tierswap up` in a folder of its own. Options are `up`'s, as in host_nvm="32MiB"; `words` are given to it as they are.
 
+    Unless a test asks for sharing="machine", guests borrow none of the machine's free memory, so they are paged however large it is.
     Use it in a `with` block, or pass it to a test's enterContext() or enterClassContext().
     """
 
@@ -22,7 +23,7 @@ class Cluster:
         self._program = program
         self.scratch = scratch or new_folder()
         self.dir = self.scratch / folder
-        options = {"hosts": 1, "host_dram": "8MiB", "host_nvm": "32MiB", "pool_node_nvm": "128MiB", **options}
+        options = {"hosts": 1, "host_dram": "8MiB", "host_nvm": "32MiB", "pool_node_nvm": "128MiB", "sharing": "all", **options}
         self.options = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()] + list(words)
         self.nodes = {}
         self._up = None

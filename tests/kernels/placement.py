@@ -4,19 +4,29 @@
 """
 
 import ctypes
+import mmap
 import os
+import re
 import unittest
 from pathlib import Path
 
+from tests.harness.bare_guests import MIB
 from tests.harness.cluster import Cluster
-from tests.harness.memory_guest import PAGE, MemoryGuest, libc
+from tests.harness.memory_guest import PAGE, MemoryGuest, libc, map_aligned, sealed_memfd
 from tests.harness.processes import run, wait_until
 from tests.memory.old_kernel_test import UNIT_TESTS
 from tests.memory.pinned_store_test import WITHOUT_BTF
 
-SYS_MOVE_PAGES = 279
+SYS_MBIND, SYS_MOVE_PAGES = 237, 279
+MPOL_BIND = 2
 CGROUPS = Path("/sys/fs/cgroup")
 PAGES, LIMIT = 1024, 512
+
+
+def free_bytes_on_node(node: int) -> int:
+    """With the cache that Linux can drop."""
+    text = Path(f"/sys/devices/system/node/node{node}/meminfo").read_text()
+    return 1024 * sum(map(int, re.findall(r"(?:MemFree|ctive\(file\)):\s*(\d+)", text)))
 
 
 @unittest.skipUnless(Path("/job/command").exists(), "needs the emulated machine")
@@ -39,6 +49,26 @@ class Placement(unittest.TestCase):
         run("swapon", swap)
         self.addCleanup(run, "swapoff", swap)
         self.pass_unit_tests("VictimsPlace.InTheKernelsSwapIsNoPin")
+
+    def test_a_guest_that_is_bound_to_a_node_borrows_only_what_that_node_has(self) -> None:
+        cluster = self.enterContext(Cluster(sharing="machine", etcd_nodes=1, pool_nodes=0, host_nvm="128MiB", overbook=16))
+        node_1 = ctypes.c_ulong(0b10)
+
+        def bind(address: int, size: int) -> None:
+            words = map(ctypes.c_long, (address, size, MPOL_BIND, ctypes.addressof(node_1), 64, 0))
+            self.assertEqual(libc.syscall(SYS_MBIND, *words), 0)
+
+        # An unpaged program leaves the node 288 MiB, and the machine far more.
+        other = self.enterContext(mmap.mmap(-1, free_bytes_on_node(1) - 288 * MIB, mmap.MAP_PRIVATE))
+        bind(start := ctypes.addressof(ctypes.c_char.from_buffer(other)), len(other))
+        ctypes.memset(start, 1, len(other))
+        cluster.add_vm("web", size=320 * MIB)
+        bind(map_aligned(memory := sealed_memfd(320 * MIB), 320 * MIB), 320 * MIB)
+        guest = MemoryGuest(cluster.vm("web")["memory_socket"], 320 * MIB // PAGE, LIMIT, memory=memory)
+        self.addCleanup(guest.close)
+        for page in range(guest.pages):
+            guest.write(page, b"full" * (PAGE // 4))
+        self.assertTrue(32 * MIB < guest.resident_pages() * PAGE < 224 * MIB, guest.resident_pages())
 
     def test_new_and_returning_pages_follow_the_guests_cpuset(self) -> None:
         cluster = self.enterContext(Cluster(sharing="none", etcd_nodes=1, pool_nodes=0))

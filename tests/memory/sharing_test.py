@@ -137,6 +137,22 @@ class SharingTest(unittest.TestCase):
         self.assertLessEqual(self.held(), 512)
 
 
+class MachineLoanTest(unittest.TestCase):
+    start_guest = SharingTest.start_guest
+
+    def test_by_default_a_lone_guest_is_paged_only_to_keep_it_within_a_maximum(self):
+        self.cluster = Cluster(etcd_nodes=1, host_dram="0")
+        self.cluster.options.remove("--sharing=all")
+        self.enterContext(self.cluster)
+        guest = self.start_guest("web")
+        self.assertEqual((guest.resident_pages(), self.cluster.vm("web")["used_bytes"]), (PAGES, 0))
+        self.cluster.command("vm", "set", "web", "--max", ENTITLEMENT * PAGE)
+        wait_until(lambda: guest.resident_pages() <= ENTITLEMENT, "the maximum to bind")
+        for page in range(PAGES):
+            self.assertEqual(guest.read(page), contents(page))
+        self.assertLessEqual(guest.resident_pages(), ENTITLEMENT)
+
+
 class AbsentGuestTest(unittest.TestCase):
     start_guest = SharingTest.start_guest
 

@@ -83,6 +83,13 @@ Task<> change_resident_limit(Cluster& cluster) {
 Task<> change_memory_cap(Cluster& cluster) {
   Random& random = cluster.world.random();
   Host& host = random.pick(cluster.hosts);
+  if (cluster.plan.sharing == Sharing::machine && random.chance(0.7)) {
+    // The machine's other programs grow or shrink. At worst they leave no room for entitlements.
+    const int64_t least = MachineMemory().room_for_loans() - MachineMemory().room();
+    host.lendable_pages = random.spread(16, 4096) + (random.chance(0.2) ? least : 0);
+    spdlog::debug("fault: {}'s machine can lend {} pages", host.name(), host.lendable_pages);
+    co_return;
+  }
   host.set_memory_cap(random.chance(0.3) ? 0 : random.spread(64 * kKiB, 2 * kMiB));
   co_return;
 }

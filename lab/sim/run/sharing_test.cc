@@ -234,6 +234,81 @@ TEST(Sharing, ACapIsReachedSoonEvenFromAGuestThatHoldsAllOfItsMemory) {
   EXPECT_GT(sim.held(0), kPages * 0.9);
 }
 
+// Its machine has nothing to lend while the guests first write their pages.
+class MachineLoans : public testing::Test, protected SharedHost {
+ protected:
+  MachineLoans() : SharedHost(3, Sharing::machine) {}
+
+  uint32_t all_held() { return held(0) + held(1) + held(2); }
+  // A guest of twice the usual size starts, and writes all of its pages.
+  Tenant& start_and_fill() {
+    pb::VmSpec spec;
+    spec.set_name("3");
+    spec.set_size_bytes(2 * kPages * kPageSize);
+    spec.set_quota_bytes(spec.size_bytes());
+    host.order_vm(spec, {.dense = 0, .resident_pages = kEntitlement / 4, .borrows = true});
+    heal();
+    for (PageNo page = 0; page < 2 * kPages; ++page) {
+      world.run(guest(3).memory().access(page, draw_content(world.random(), 0)));
+      world.run_for(250us);
+    }
+    return guest(3);
+  }
+};
+
+TEST_F(MachineLoans, NothingIsEvictedWhileThereIsRoomForWhatIsUsed) {
+  host.lendable_pages = 4 * kPages + kPages / 2;  // The guests have five times kPages.
+  run_audited(1s);
+  const uint32_t of_others = all_held();
+  EXPECT_EQ(start_and_fill().held_pages(), 2 * kPages);
+  EXPECT_EQ(all_held(), of_others);
+}
+
+TEST_F(MachineLoans, LoansAreRepaidFirstAndThenEntitlementsDownToTheMinimums) {
+  host.lendable_pages = 10 * kPages;
+  for (uint32_t number = 0; number < 3; ++number) read(number, kPages, 1ms, Order::sequential);
+  run_audited(5s);
+  EXPECT_EQ(all_held(), 3 * kPages);
+
+  host.lendable_pages = 0;
+  run_audited(1s);
+  EXPECT_LE(all_held(), 3 * kEntitlement + 64);
+  EXPECT_GT(all_held(), 3 * kEntitlement * 0.8);
+
+  const int64_t no_room = MachineMemory().room_for_loans() - MachineMemory().room();
+  host.lendable_pages = no_room + kEntitlement;
+  run_audited(1s);
+  EXPECT_LE(all_held(), kEntitlement * 1.05);
+  host.lendable_pages = no_room;
+  run_audited(1s);
+  for (uint32_t number = 0; number < 3; ++number)
+    EXPECT_EQ(guest(number).memory().noted_limit(), kEntitlement / 8);
+}
+
+TEST_F(MachineLoans, ACapAndAMaximumStillBind) {
+  host.lendable_pages = 10 * kPages;
+  guest(0).set_limits({.entitlement = kEntitlement, .maximum = 1500});
+  for (uint32_t number = 0; number < 3; ++number) read(number, kPages, 1ms, Order::sequential);
+  run_audited(5s);
+  EXPECT_LE(held(0), 1500);
+  EXPECT_EQ(held(1), kPages);
+  host.set_memory_cap(2 * kPages * kPageSize);
+  run_audited(1s);
+  EXPECT_LE(all_held(), 2 * kPages);
+}
+
+TEST_F(MachineLoans, NeitherARestartNorANewGuestCallsALoanIn) {
+  host.lendable_pages = 10 * kPages;
+  read(0, kPages, 1ms, Order::sequential);
+  run_audited(5s);
+  rest(0);
+  host.kill();
+  host.start();
+  run_audited(10s);
+  start_and_fill();
+  EXPECT_EQ(held(0), kPages);
+}
+
 // On such a disk, each victim is stored to long before it has been saved.
 class StoringBorrower : public testing::Test, protected SharedHost {
  protected:

@@ -12,7 +12,7 @@ inline void add_plan_options(CLI::App& command, ClusterPlan& plan) {
   add_size_option(command, "--host-nvm", plan.host_nvm, "Each host's NVM");
   add_size_option(command, "--pool-node-nvm", plan.pool_node_nvm, "Each pool node's NVM");
   command.add_option("--sharing", plan.sharing,
-                     "What paged guests may borrow: all (the default), dram-tier or none");
+                     "What paged guests may borrow: machine (the default), all, dram-tier or none");
   command.add_option("--guest-group", plan.guest_group,
                      "The group that QEMU runs in, such as libvirt-qemu");
   command.add_option("--policy", plan.policy, "The placement policy: " + policy_names());

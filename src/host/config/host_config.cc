@@ -23,6 +23,7 @@ std::optional<Sharing> parse_sharing(std::string_view name) {
   if (name == "none") return Sharing::none;
   if (name == "dram-tier") return Sharing::dram_tier;
   if (name == "all") return Sharing::all;
+  if (name == "machine") return Sharing::machine;
   return std::nullopt;
 }
 
@@ -50,8 +51,8 @@ Settings settings_of(HostConfig& config) {
               "A libvirt domain has this many times the RAM that it may keep resident."},
              {"policy", &config.policy, "The placement policy: " + policy_names() + "."},
              {"sharing", &config.sharing,
-              "What paged guests may borrow: all (each other's memory and the DRAM tier's), "
-              "dram-tier or none."},
+              "What paged guests may borrow: machine (whatever it can spare), all (only each "
+              "other's memory and the DRAM tier's), dram-tier or none."},
              {"stall_target", &config.stall_target,
               "The guests' mean stall, from 0 to 1, for which spare memory is estimated."},
              {"overbook", &config.overbook,
@@ -95,7 +96,7 @@ Result<> check(const HostConfig& config) {
     return fail(Code::invalid, "`stall_target` must be above 0 and below 1");
   }
   if (!parse_sharing(config.sharing)) {
-    return fail(Code::invalid, "`sharing` must be all, dram-tier or none");
+    return fail(Code::invalid, "`sharing` must be machine, all, dram-tier or none");
   }
   if (!make_policy(config.policy)) {
     return fail(Code::invalid,

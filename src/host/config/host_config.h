@@ -21,7 +21,7 @@ struct HostConfig : StorageConfig {
   std::string guest_group;
   double overcommit = 1.6;
   std::string policy = kDefaultPolicy;
-  std::string sharing = "all";
+  std::string sharing = "machine";
   double stall_target = 0.01;
   // Above 1, the host admits that many times the quota, and bets that pages compress. How many more
   // VMs that safely holds was not measured. It is off, at 1, because such a host is guaranteed no

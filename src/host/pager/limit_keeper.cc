@@ -21,6 +21,8 @@ LimitKeeper::LimitKeeper(const MemoryBackend& backend, GuestMemory& memory, Fram
   set_limit(last.value_or(0));
   membership_.emplace(backend.budget, static_cast<User&>(*this), last.has_value(),
                       std::move(finder));
+  // While it was away, its vacant frames were free memory, and others may have borrowed them.
+  if (sharing_ == Sharing::machine) set_limit(std::min(frames_.limit(), frames_.held()));
 }
 
 void LimitKeeper::set_limits(ResidentLimits limits) {
@@ -47,7 +49,7 @@ void ResidentLimits::describe(MemoryShare& share, int64_t pages, uint64_t quota_
                          quota < pages ? pages - quota + slack : 0, tuning::kMinResidentPages});
   const int64_t most = maximum != 0 ? maximum : pages;
   share.entitlement = entitled;
-  share.minimum = sharing == Sharing::all ? std::min(least, entitled) : entitled;
+  share.minimum = sharing >= Sharing::all ? std::min(least, entitled) : entitled;
   share.maximum = sharing == Sharing::none ? entitled : std::clamp(most, entitled, pages);
   share.weight = weight > 0 ? weight : 1;
 }
@@ -78,7 +80,7 @@ void LimitKeeper::measure(MemoryShare& share, Duration elapsed) {
   const auto deficit = std::max<int64_t>(share.entitlement - frames_.limit(), 0);
   reading_ = frames_.refaults().read(elapsed, deficit);
   // Among the small loans of the DRAM tier alone, it wasted two pages in three and saved no faults.
-  const bool prepages = share.should_prepage && sharing_ == Sharing::all;
+  const bool prepages = share.should_prepage && sharing_ >= Sharing::all;
   const double prepaging =
       prepages ? tuning::kPrepagedPagesPerRefault * reading_.refaults_per_second : 0;
   const double growth = reading_.arrivals_per_second + prepaging;

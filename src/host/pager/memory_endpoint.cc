@@ -10,6 +10,7 @@
 
 #include "base/deferred.h"
 #include "base/size.h"
+#include "host/pager/guest_nodes.h"
 #include "host/pager/guest_terms.h"
 #include "host/pager/hot_pages.h"
 #include "host/pager/linux_guest_memory.h"
@@ -23,6 +24,20 @@
 
 namespace tierswap {
 namespace {
+
+// Call it before the request's descriptors are taken.
+EnclosureFinder enclosures_of(pid_t process, const attach::Request& request) {
+  const auto nodes = std::make_shared<GuestNodes>(process, request.descriptors[attach::kMemory],
+                                                  uint64_t{request.hello.pages} * kPageSize);
+  return [process, nodes] {
+    Result<std::vector<Enclosure>> all = nodes->enclosures();
+    if (!all) return all;
+    Result<std::vector<Enclosure>> cgroups = cgroup_limits_of(process);
+    if (!all->empty() && failed_with(cgroups, Code::not_found)) return all;  // As under version 1.
+    if (cgroups) cgroups->insert(cgroups->end(), all->begin(), all->end());
+    return cgroups;
+  };
+}
 
 bool is_hung_up(const Fd& socket) {
   pollfd state{.fd = socket.get()};
@@ -112,7 +127,7 @@ class Endpoint final : public MemoryEndpoint {
                                   ? guest_->memory.pages()
                                   : minimum_of(guest_->memory, *wanted, changes.quota_bytes());
       if (const Result<> fits = reservation_.check(minimum); !fits) co_return fits;
-      if (const Result<> fits = check_cgroups(minimum); !fits) co_return fits;
+      if (const Result<> fits = check_enclosures(minimum); !fits) co_return fits;
       reserve(std::max(minimum, minimum_of(guest_->memory)));
     }
     // A crash may leave the old quota or the new one. The higher entitlement works with both.
@@ -169,7 +184,7 @@ class Endpoint final : public MemoryEndpoint {
     LinuxGuestMemory& memory;
     Pager pager;
     Link link;
-    EnclosureFinder cgroups;
+    EnclosureFinder enclosures;
     bool has_hung_up = false;
     bool has_all_pages = false;
     bool is_leaving = false;
@@ -202,9 +217,9 @@ class Endpoint final : public MemoryEndpoint {
 
   // Returns whether the guest is to be released.
   Task<bool> page(LinuxGuestMemory::Link link, LinuxGuestMemory& memory, Link kind,
-                  EnclosureFinder cgroups) {
+                  EnclosureFinder finder) {
     Guest guest{
-        link.socket, memory, {loop_, backend_, memory, in_force(memory), cgroups}, kind, cgroups};
+        link.socket, memory, {loop_, backend_, memory, in_force(memory), finder}, kind, finder};
     guest_ = &guest;
     const Deferred detach([this] { guest_ = nullptr; });
     std::ostringstream hot;  // Unlike an iterator, this does not throw if a read fails.
@@ -285,18 +300,19 @@ class Endpoint final : public MemoryEndpoint {
     return fits ? wanted : fail(fits);
   }
 
-  // A guest gets its minimum whatever its cgroups allow, so Linux would kill it.
-  Result<> check_cgroups(int64_t minimum) const {
+  // A guest gets its minimum whatever its enclosures allow, so Linux would kill it.
+  Result<> check_enclosures(int64_t minimum) const {
     const int64_t own = std::max<int64_t>(guest_->pager.held_pages(), minimum_of(guest_->memory));
     if (minimum <= own) return {};
-    for (const Enclosure& cgroup : guest_->cgroups().value_or(std::vector<Enclosure>())) {
-      const int64_t spoken_for = cgroup.used + backend_.budget.unused_minimums(cgroup.name);
-      const int64_t room = std::max<int64_t>(own + cgroup.limit - spoken_for, 0);
+    for (const Enclosure& one : guest_->enclosures().value_or(std::vector<Enclosure>())) {
+      const int64_t spoken_for = one.used + backend_.budget.unused_minimums(one.name);
+      const int64_t room = std::max<int64_t>(own + one.limit - spoken_for, 0);
       if (minimum <= room) continue;
+      const char* remedy = one.name.starts_with('/') ? "raise that cgroup's limit" : "make room";
       return fail(Code::conflict, fmt::format("the guest of {} would need {} of memory, and {} has "
-                                              "room for {}; raise that cgroup's limit first",
-                                              name(), format_size(minimum * kPageSize), cgroup.name,
-                                              format_size(room * kPageSize)));
+                                              "room for {}; {} first",
+                                              name(), format_size(minimum * kPageSize), one.name,
+                                              format_size(room * kPageSize), remedy));
     }
     return {};
   }
@@ -377,6 +393,7 @@ class Endpoint final : public MemoryEndpoint {
     const HelloNote note = HelloNote::of(process, request);
     const LinuxGuestMemory::Link link{socket, watch, std::bind_front(&Endpoint::note_limit, this),
                                       process.id};
+    const EnclosureFinder finder = enclosures_of(process.id, request);
     const auto memory = LinuxGuestMemory::adopt(link, std::move(request), backend_.space.spec());
     if (!memory) co_return fail(memory);
     if (const Result<> admitted = admit(**memory, process); !admitted) co_return admitted;
@@ -390,8 +407,7 @@ class Endpoint final : public MemoryEndpoint {
     leave_hello_note(path_, note);
     const PageRange may_be_huge{0, (*memory)->pages_per_huge_page() ? (*memory)->pages() : 0};
     attach::send_notice(socket, attach::Notice{attach::Notice::Kind::admitted, may_be_huge});
-    const bool has_all_pages =
-        co_await page(link, **memory, kind, [id = process.id] { return cgroup_limits_of(id); });
+    const bool has_all_pages = co_await page(link, **memory, kind, finder);
     // No page may be evicted from a guest that can find a release among its notices.
     if (has_all_pages) remove_hello_note(path_);
     if (has_all_pages && (*memory)->try_release()) {

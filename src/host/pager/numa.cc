@@ -33,6 +33,13 @@ int node_at(void* address) {
   return node;
 }
 
+NodeSet nodes_bound_at(void* address) {
+  int mode = MPOL_DEFAULT;
+  NodeSet nodes;
+  ::syscall(SYS_get_mempolicy, &mode, &nodes, kMaskLength, address, long{MPOL_F_ADDR});
+  return (mode & ~MPOL_MODE_FLAGS) == MPOL_BIND ? nodes : NodeSet();
+}
+
 bool can_drain_every_core() { return move_no_pages(nullptr); }
 
 void drain_every_core() {

@@ -14,8 +14,9 @@ using NodeSet = std::bitset<1024>;  // As many as Linux can have.
 // Empty for a node that is not known.
 inline NodeSet only(int node) { return node < 0 ? NodeSet() : NodeSet().set(node); }
 
-NodeSet nodes_allowed_here();  // By this thread's cpuset. Empty if the kernel has no NUMA.
-int node_at(void* address);    // Negative if no page is mapped there.
+NodeSet nodes_allowed_here();           // By this thread's cpuset. Empty if the kernel has no NUMA.
+int node_at(void* address);             // Negative if no page is mapped there.
+NodeSet nodes_bound_at(void* address);  // Empty unless the policy there is MPOL_BIND.
 
 bool can_drain_every_core();
 // Has each core let go of the pages that it has lately added or used, and waits for all of them.

@@ -24,6 +24,7 @@ struct MemoryShare {
   int64_t limit = 0;
   int64_t unmet =
       0;  // The further frames that it would soon use. Negative if it has some to spare.
+  int64_t needed = 0;  // The frames that it holds or would soon use.
   bool swaps = false;  // It is a guest that does not fit its limit.
   // As in RefaultMeter::Reading.
   double stall = 0;
@@ -49,6 +50,13 @@ void fit_to_budget(MemoryShares shares, int64_t budget);
 
 // One round. The sizes of its steps suit about ten rounds a second.
 void rebalance(MemoryShares shares, int64_t budget, Duration elapsed);
+
+// These two let guests grow without evicting while the budget has room. Call them before and after
+// either of those above. The first takes back the frames that are vacant and not protected, so that
+// nobody evicts while any are left. The second meets every need that it can from what the budget
+// has to spare, and divides the rest equally.
+void recall_vacant(MemoryShares shares);
+void hand_out_spare(MemoryShares shares, int64_t budget);
 
 // Estimates how many frames the guests could do without, before their mean stall passes the target
 // or the stall of one passes five times that.

@@ -51,7 +51,7 @@ struct Shard::Parts {
   IndexWriter index_writer{journal, index};
   SecretCheck secret_check{machine, options, index, index_writer};
   MemoryBudget budget{machine.loop, options.sharing, options.memory_budget_bytes,
-                      callbacks.on_memory_budget};
+                      callbacks.on_memory_budget, options.machine_reader};
   // Stands for the guests of the last daemon, until their VMs are open.
   std::optional<MemoryBudget::Absentee> earlier_guests{std::in_place, budget};
   EvictionWindow eviction_window{[this] { return journal.last_commit_time(); },

@@ -22,6 +22,7 @@ struct ShardOptions {
   bool has_pool = true;  // If so, an empty list of pool members proves nothing.
   uint64_t dram_bytes = 0;
   Sharing sharing = Sharing::none;
+  MachineReader machine_reader{};    // For Sharing::machine.
   uint64_t memory_cap_bytes = 0;     // At the start; see MemoryBudget::set_cap().
   uint64_t memory_budget_bytes = 0;  // What `on_memory_budget` was last told, by an earlier daemon.
   double stall_target = 0.01;        // The mean stall for which spare memory is estimated.

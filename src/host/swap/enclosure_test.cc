@@ -46,7 +46,7 @@ struct EnclosureTest : testing::Test {
   Guest& start() {
     return guests.emplace_back(budget, [this]() -> Result<std::vector<Enclosure>> {
       if (is_unreadable) return fail(Code::io);
-      return std::vector{Enclosure{"slice", limit, held() + others}};
+      return std::vector{Enclosure{"slice", limit, held() + others, limit_for_loans}};
     });
   }
 
@@ -68,6 +68,7 @@ struct EnclosureTest : testing::Test {
   sim::World world;
   MemoryBudget budget{world.loop, Sharing::all};
   int64_t limit = 3500;
+  int64_t limit_for_loans = INT64_MAX;
   int64_t others = 500;
   bool is_unreadable = false;
   Guest lender{budget, {}, 20 * kEntitlement};
@@ -94,6 +95,15 @@ TEST_F(EnclosureTest, AnEntitlementGivesWayButAMinimumDoesNot) {
   limit = 600;
   world.run_for(1s);
   EXPECT_EQ(held(), kMinimum);
+}
+
+TEST_F(EnclosureTest, ALimitForLoansLeavesTheEntitlementAlone) {
+  limit_for_loans = 2500;
+  start();
+  EXPECT_EQ(most_held_in(30s), 2000);
+  limit_for_loans = 600;
+  world.run_for(1s);
+  EXPECT_EQ(held(), kEntitlement);
 }
 
 TEST_F(EnclosureTest, TwoGuestsDoNotBothTakeTheSameRoom) {

@@ -39,7 +39,9 @@ void MemoryBudget::Membership::note(const Result<std::vector<Enclosure>>& found)
     int64_t of_others = enclosure.used;
     for (const Membership* member : budget_.within(enclosure.name))
       of_others -= member->user_.held();
-    budget_.rooms_[enclosure.name] = enclosure.limit - std::max<int64_t>(of_others, 0);
+    of_others = std::max<int64_t>(of_others, 0);
+    budget_.rooms_[enclosure.name] = {enclosure.limit - of_others,
+                                      enclosure.limit_for_loans - of_others};
   }
 }
 
@@ -94,7 +96,7 @@ bool MemoryBudget::Reservation::has_just_had(int64_t pages) const {
 }
 
 Result<> MemoryBudget::Reservation::check(int64_t pages) const {
-  const int64_t capacity = budget_.capacity();
+  const int64_t capacity = budget_.present_capacity();
   int64_t withheld = 0;  // Nothing can be evicted from a guest that is absent.
   for (const auto& [other, limit] : budget_.absent_limits_) {
     if (other != this) withheld += std::max<int64_t>(limit - other->pages_, 0);
@@ -130,11 +132,12 @@ void MemoryBudget::Reservation::inherit(Time began, std::vector<std::string> oth
 }
 
 MemoryBudget::MemoryBudget(Loop& loop, Sharing sharing, uint64_t in_force_bytes,
-                           std::function<void(uint64_t)> save)
+                           std::function<void(uint64_t)> save, MachineReader reader)
     : loop_(loop),
       sharing_(sharing),
       in_force_(static_cast<int64_t>(in_force_bytes / kPageSize)),
       save_(std::move(save)),
+      reader_(sharing == Sharing::machine ? std::move(reader) : nullptr),
       changed_(loop) {
   tasks_.spawn(balancing_loop());
 }
@@ -152,6 +155,38 @@ int64_t MemoryBudget::capacity() const {
   return cap_ > 0 && dram_ > 0 ? std::min(cap_, dram_) : std::max(cap_, dram_);
 }
 
+// The machine counts absentees among its other users.
+int64_t MemoryBudget::present_capacity() const {
+  const Result<MachineMemory> machine = reader_ ? reader_() : fail(Code::not_found);
+  if (!machine) return capacity();
+  int64_t room = held() + machine->room();
+  for (const auto& [guest, limit] : absent_limits_) room += limit;
+  return std::clamp<int64_t>(room, 1, capacity() > 0 ? capacity() : INT64_MAX);
+}
+
+int64_t MemoryBudget::held() const {
+  int64_t pages = 0;
+  for (const Membership* member : members_) pages += member->user_.held();
+  return pages;
+}
+
+// It runs on the loop, so that the members hold at that moment what they are taken to. If the
+// machine cannot be read, the last reading stands.
+void MemoryBudget::read_machine() {
+  const auto is_guest = [](const Membership* member) { return member->user_.is_guest(); };
+  if (!reader_ || std::ranges::none_of(members_, is_guest)) return machine_.reset();
+  if (const Result<MachineMemory> machine = reader_())
+    machine_ = {held() + machine->room(), held() + machine->room_for_loans()};
+}
+
+int64_t MemoryBudget::wanted() const {
+  const int64_t entitlements = sum_of(&MemoryShare::entitlement);
+  if (!machine_) return entitlements;
+  const int64_t lendable = std::max<int64_t>(machine_->for_loans - entitlements, 0);
+  const int64_t loans = lendable - lendable / (tuning::kLentPagesPerReservedPage + 1);
+  return std::min(entitlements + loans, sum_of(&MemoryShare::maximum));
+}
+
 int64_t MemoryBudget::promised() const {
   int64_t pages = reserved_;
   for (const Membership* member : members_) {
@@ -161,14 +196,13 @@ int64_t MemoryBudget::promised() const {
 }
 
 pb::MemoryBudgetStatus MemoryBudget::status(double stall_target) {
+  read_machine();
   update_in_force();
   int64_t entitled = 0;
-  int64_t held = 0;
   std::vector<MemoryShare> guests;
   for (const Membership* member : members_) {
     const MemoryShare share = described(*member);
     entitled += share.entitlement;
-    held += member->user_.held();
     if (member->user_.is_guest()) guests.push_back(share);
   }
   int64_t wanted = total() + held_by_stopped_guests().value_or(0);
@@ -177,12 +211,12 @@ pb::MemoryBudgetStatus MemoryBudget::status(double stall_target) {
   pb::MemoryBudgetStatus status;
   status.set_entitled_bytes(entitled * kPageSize);
   status.set_cap_bytes(cap_ * kPageSize);
-  status.set_capacity_bytes(capacity() * kPageSize);
+  status.set_capacity_bytes(present_capacity() * kPageSize);
   status.set_promised_bytes(promised() * kPageSize);
   status.set_stall_target(stall_target);
   status.set_budget_bytes(published_bytes());
   status.set_owed_bytes(owed * kPageSize);
-  status.set_held_bytes(held * kPageSize);
+  status.set_held_bytes(held() * kPageSize);
   status.set_spare_bytes(std::max<int64_t>(estimate_spare(guests, stall_target) - owed, 0) *
                          kPageSize);
   return status;
@@ -192,6 +226,7 @@ MemoryShare MemoryBudget::described(const Membership& member) {
   MemoryShare share = member.share_;
   member.user_.describe(share);
   share.limit = member.user_.limit();
+  share.needed = member.user_.held() + member.wanted_vacant_;
   return share;
 }
 
@@ -224,22 +259,24 @@ std::optional<int64_t> MemoryBudget::held_by_stopped_guests() const {
 bool MemoryBudget::lacks_what_absentees_hold() const {
   const std::optional<int64_t> held = held_by_stopped_guests();
   if (absentees_ == 0 || !held) return false;
-  return total() < sum_of(&MemoryShare::entitlement) ||
+  const int64_t entitlements = sum_of(&MemoryShare::entitlement);
+  return total() < entitlements || (machine_ && machine_->for_loans < entitlements) ||
          (capacity() > 0 && total() + *held > capacity());
 }
 
 int64_t MemoryBudget::total() const {
-  const int64_t entitlements = sum_of(&MemoryShare::entitlement);
+  const int64_t most = wanted();
   const int64_t minimums = sum_of(&MemoryShare::minimum);
-  int64_t total = entitlements;
+  int64_t total = most;
   if (absentees_ > 0) {
     // A borrower that returns before its lenders keeps its loans while they may be about to.
-    total = is_early() ? allowance_ : std::min(entitlements, allowance_);
+    total = is_early() ? allowance_ : std::min(most, allowance_);
     if (const std::optional<int64_t> held = held_by_stopped_guests()) {
-      const int64_t room = capacity() > 0 ? capacity() - *held : entitlements;
-      total = std::min(std::max({room, total, minimums}), entitlements);
+      const int64_t room = capacity() > 0 ? capacity() - *held : most;
+      total = std::min(std::max({room, total, minimums}), most);
     }
   }
+  if (machine_) total = std::min(total, std::max(machine_->at_most(most), minimums));
   return capacity() > 0 ? std::min(total, std::max(capacity(), minimums)) : total;
 }
 
@@ -294,12 +331,14 @@ int64_t MemoryBudget::room_left_for(const Membership& member) const {
   int64_t left = INT64_MAX;
   for (const std::string& enclosure : member.enclosures_) {
     int64_t minimums = 0;
+    int64_t entitlements = 0;
     int64_t limits = 0;
     for (const Membership* other : within(enclosure)) {
       minimums += other->share_.minimum;
+      entitlements += other->share_.entitlement;
       limits += other->user_.limit();
     }
-    left = std::min(left, std::max(rooms_.at(enclosure), minimums) - limits);
+    left = std::min(left, std::max(rooms_.at(enclosure).at_most(entitlements), minimums) - limits);
   }
   return left;
 }
@@ -308,14 +347,15 @@ int64_t MemoryBudget::room_left_for(const Membership& member) const {
 // loans leave, and each borrower answers for all that is missing.
 void MemoryBudget::bound_by_enclosures() {
   std::erase_if(rooms_, [this](const auto& each) { return within(each.first).empty(); });
-  const auto claim_of = [](const MemoryShare* share) {
-    return std::max(share->limit, share->entitlement);
+  const auto claim_of = [this](const MemoryShare* share) {
+    const int64_t in_use = machine_ ? std::min(share->limit, share->needed) : share->limit;
+    return std::max(in_use, share->entitlement);
   };
   for (const auto& [enclosure, room] : rooms_ | std::views::reverse) {  // The innermost first.
     std::vector<MemoryShare*> shares;
     for (Membership* member : within(enclosure)) shares.push_back(&member->share_);
-    scale_entitlements(shares, room);
-    int64_t left = room;
+    scale_entitlements(shares, room.for_entitlements);
+    int64_t left = std::min(room.for_entitlements, room.for_loans);
     for (const MemoryShare* share : shares) left -= claim_of(share);
     const int64_t part = std::min(left, left / std::ssize(shares));
     for (MemoryShare* share : shares)
@@ -324,6 +364,7 @@ void MemoryBudget::bound_by_enclosures() {
 }
 
 std::vector<MemoryShare*> MemoryBudget::describe_all() {
+  read_machine();
   if (absentees_ == 0) allowance_ = total();
   std::vector<MemoryShare*> shares;
   for (Membership* member : members_) {
@@ -337,7 +378,13 @@ std::vector<MemoryShare*> MemoryBudget::describe_all() {
 
 void MemoryBudget::fit() {
   const std::vector<MemoryShare*> shares = describe_all();
-  fit_to_budget(shares, total());
+  set_targets(shares, [&] { fit_to_budget(shares, total()); });
+}
+
+void MemoryBudget::set_targets(MemoryShares shares, const std::function<void()>& divide) {
+  if (machine_) recall_vacant(shares);
+  divide();
+  if (machine_) hand_out_spare(shares, total());
   move_limits();
 }
 
@@ -365,7 +412,8 @@ void MemoryBudget::move_limits() {
 Task<> MemoryBudget::balancing_loop() {
   // The DRAM tier alone has nobody to share with.
   const auto is_settled = [this](const Membership* member) {
-    return !member->user_.is_guest() && absentees_ == 0 && member->user_.limit() == total();
+    return !member->user_.is_guest() && absentees_ == 0 && !machine_ &&
+           member->user_.limit() == total();
   };
   const auto awaits_frames = [](const Membership* member) {
     return member->user_.limit() < std::min(member->share_.target, member->share_.protected_level);
@@ -382,9 +430,13 @@ Task<> MemoryBudget::balancing_loop() {
     co_await loop_.sleep(end - loop_.now());
     const std::vector<MemoryShare*> shares = describe_all();
     const Duration elapsed = loop_.now() - start;
-    for (Membership* member : members_) member->user_.measure(member->share_, elapsed);
-    rebalance(shares, total(), elapsed);
-    move_limits();
+    for (Membership* member : members_) {
+      MemoryShare& share = member->share_;
+      member->user_.measure(share, elapsed);
+      share.needed = share.limit + share.unmet;
+      member->wanted_vacant_ = share.needed - member->user_.held();
+    }
+    set_targets(shares, [&] { rebalance(shares, total(), elapsed); });
   }
 }
 

@@ -1,6 +1,7 @@
 // The DRAM that a shard's paged guests and its DRAM tier share: the sum of their entitlements, or
-// the host's DRAM or the operator's cap if that is less. It asks the balancer for targets, and
-// carries them out. The shard owns it, and only its loop may use it.
+// the host's DRAM or the operator's cap if that is less. With Sharing::machine it also rises by
+// what the machine can lend, and falls by what the machine lacks. It asks the balancer for targets,
+// and carries them out. The shard owns it, and only its loop may use it.
 //
 // Invariant: the users and the absentees never hold more than the budget in force. A limit is
 // raised only with frames that another user has really given up. A higher budget comes into force
@@ -10,6 +11,7 @@
 // The users within an Enclosure are likewise kept within its room, as far as their minimums allow.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <list>
 #include <map>
@@ -19,15 +21,17 @@
 #include "format/status.pb.h"
 #include "host/placement/balancer.h"
 #include "host/swap/enclosure.h"
+#include "host/swap/machine_memory.h"
 #include "io/signal.h"
 
 namespace tierswap {
 
-// What paged guests may borrow.
+// What paged guests may borrow. Each allows what those before it do.
 enum class Sharing : uint8_t {
   none,       // Each is held to its entitlement.
   dram_tier,  // They may take over most of the DRAM tier's memory.
   all,        // They also lend to each other.
+  machine,    // They also borrow what the machine does not use.
 };
 
 class MemoryBudget {
@@ -71,6 +75,7 @@ class MemoryBudget {
     MemoryShare share_;
     int64_t entitlement_ = 0;  // At the last update. The share's may have been scaled.
     int64_t overdraft_ = 0;
+    int64_t wanted_vacant_ = 0;  // At the last measurement.
     std::set<std::string> enclosures_;
     Scope tasks_;
   };
@@ -123,9 +128,9 @@ class MemoryBudget {
   };
 
   // Guests outlive the daemon, so the budget in force must too. `in_force_bytes` is the last one
-  // that an earlier daemon passed to `save`, which may be empty.
+  // that an earlier daemon passed to `save`, which may be empty. Sharing::machine needs a reader.
   MemoryBudget(Loop& loop, Sharing sharing, uint64_t in_force_bytes = 0,
-               std::function<void(uint64_t bytes)> save = {});
+               std::function<void(uint64_t bytes)> save = {}, MachineReader reader = {});
 
   Sharing sharing() const { return sharing_; }
   // Zero lifts the cap. The users' minimums hold even if they add up to more.
@@ -138,9 +143,23 @@ class MemoryBudget {
   bool lacks_what_absentees_hold() const;
 
  private:
+  // What some members could hold between them at the last reading, without loans and with them.
+  struct Room {
+    int64_t at_most(int64_t entitlements) const {
+      return std::min(for_entitlements, std::max(entitlements, for_loans));
+    }
+
+    int64_t for_entitlements;
+    int64_t for_loans;
+  };
+
   static MemoryShare described(const Membership& member);
   int64_t sum_of(int64_t MemoryShare::* field) const;
-  int64_t capacity() const;  // Zero if there is no limit.
+  int64_t capacity() const;          // Zero if there is no limit.
+  int64_t present_capacity() const;  // The same, or what the machine has left now if that is less.
+  int64_t held() const;
+  void read_machine();
+  int64_t wanted() const;  // What the members would get if they were alone, and had no cap.
   int64_t promised() const;
   int64_t brought_by(int64_t more_entitlement) const;
   bool is_early() const;  // Absentees may be about to return.
@@ -155,6 +174,7 @@ class MemoryBudget {
   void bound_by_enclosures();
   std::vector<MemoryShare*> describe_all();
   void fit();
+  void set_targets(MemoryShares shares, const std::function<void()>& divide);
   void move_limits();
   Task<> balancing_loop();
 
@@ -162,6 +182,8 @@ class MemoryBudget {
   Sharing sharing_;
   int64_t in_force_;
   std::function<void(uint64_t)> save_;
+  MachineReader reader_;
+  std::optional<Room> machine_;  // There is none while there is no guest.
   int64_t cap_ = 0;
   int64_t dram_ = 0;
   int64_t reserved_ = 0;
@@ -169,7 +191,7 @@ class MemoryBudget {
   // had just had: their own, and when.
   std::map<std::string, std::pair<int64_t, Time>> just_ended_;
   std::list<Membership*> members_;
-  std::map<std::string, int64_t> rooms_;  // What the members within each enclosure may hold.
+  std::map<std::string, Room> rooms_;  // Of the members within each enclosure.
   uint32_t absentees_ = 0;
   std::map<const Reservation*, int64_t> absent_limits_;  // Those that are known.
   int64_t allowance_ = 0;  // The part of the budget that no absentee can be holding.

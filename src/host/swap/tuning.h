@@ -35,6 +35,13 @@ constexpr Duration kEnclosurePollInterval = 250ms;
 // between two readings, for their code, and for the copy with which a huge page is made.
 constexpr int64_t kCgroupReserveBytes = 32 * kMiB;
 constexpr int64_t kCgroupBytesPerReservedByte = 64;
+// The machine keeps as much from entitlements. From loans it keeps this much, and one part in so
+// many of its DRAM, for a process that takes memory faster than guests can give it back. On
+// Kestrel's hosts that is 20 GiB, which is more than an unpaged guest.
+constexpr int64_t kLoanReserveBytes = 128 * kMiB;
+constexpr int64_t kMachineBytesPerLoanReserveByte = 16;
+// Larger loans take longer to repay, so it keeps one more page for so many that it has lent.
+constexpr int64_t kLentPagesPerReservedPage = 4;
 
 // A throttled VM gets its next pages this often.
 constexpr Duration kThrottleRefillInterval = 20ms;

@@ -1,0 +1,34 @@
+// How much of the whole machine's DRAM is unused, and how much of that paged guests may take. Any
+// thread may call it. Sizes are in pages.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <span>
+
+#include "base/result.h"
+
+namespace tierswap {
+
+struct MachineMemory {
+  // What the daemon's users may take before entitlements must give way. It is negative if they must
+  // give that much back.
+  int64_t room() const;
+  // The same for loans, which leave a larger reserve. See journal/2660.
+  int64_t room_for_loans() const;
+
+  int64_t total = 0;
+  int64_t available = 0;  // Free, or cache that the kernel can drop.
+  int64_t swapped = 0;    // In the kernel's own swap, and not in memory too.
+};
+
+using MachineReader = std::function<Result<MachineMemory>()>;
+
+// It takes some tens of microseconds, and never waits. `root` holds proc.
+Result<MachineMemory> read_machine_memory(const std::filesystem::path& root = "/");
+// The same for those NUMA nodes together. `root` holds sys.
+Result<MachineMemory> read_node_memory(std::span<const int> nodes,
+                                       const std::filesystem::path& root = "/");
+
+}  // namespace tierswap

@@ -8,6 +8,7 @@
 
 #include "base/future.h"
 #include "base/result.h"
+#include "base/shared_bytes.h"
 #include "base/task.h"
 #include "base/units.h"
 #include "base/versions.h"
@@ -33,6 +34,11 @@ class Connection {
     std::function<void()> on_progress = [] {};
     // May precede on_close, if the other end has refused the dates of this end's certificate.
     std::function<void()> on_refusal = [] {};
+    // A connection may ask this once about a long message, when its start has arrived. If it names
+    // an offset within that start, the bytes from there on are received straight into a buffer that
+    // direct I/O can write from, and the message goes to on_split_message.
+    std::function<std::optional<size_t>(ByteView start, size_t length)> find_tail;
+    std::function<void(Bytes head, SharedBytes tail)> on_split_message;
   };
 
   virtual ~Connection() = default;

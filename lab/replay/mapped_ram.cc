@@ -62,7 +62,7 @@ class MappedRam : public Ram {
       refresh();
       next_scan_ = now + std::max(kResidencyScanInterval, (real_now() - now) * kTimePerScanTime);
     }
-    if (until > now) std::this_thread::sleep_until(std::min(until, next_scan_));
+    if (until > now) sleep_until(std::min(until, next_scan_));
   }
 
   bool records_traffic() const final { return false; }
@@ -90,6 +90,12 @@ class MappedRam : public Ram {
     bool written = false;
     Known before;
   };
+
+  void sleep_until(Time due) {
+    if (real_now() >= due) return;
+    std::this_thread::sleep_until(due);
+    recorder_.count_wake_up(due);
+  }
 
   void refresh() {
     recorder_.count_resident(resident_bytes(present_.refresh()));

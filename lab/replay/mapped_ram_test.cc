@@ -50,5 +50,16 @@ TEST_F(DirtyPages, SoDoesOneBetweenTwoScans) {
   });
 }
 
+using WakeUps = DirtyPages;
+
+TEST_F(WakeUps, OnlyASleepIsCountedAndItIsNoStall) {
+  ram->idle_until(now - 1s, now);  // That time has passed.
+  EXPECT_EQ(tally.late_wake_ups.to_histogram().count(), 0);
+  for (int tries = 0; tries < 1000 && tally.late_wake_ups.to_histogram().count() == 0; ++tries)
+    ram->idle_until(real_now(), real_now() + 1ms);
+  EXPECT_EQ(tally.late_wake_ups.to_histogram().count(), 1);
+  EXPECT_EQ(tally.stalled, 0s);
+}
+
 }  // namespace
 }  // namespace tierswap

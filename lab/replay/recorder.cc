@@ -59,6 +59,10 @@ void Recorder::count_swap_out(Time chosen) {
   if (measured > 0s) tally_.swap_outs.record(measured);
 }
 
+void Recorder::count_wake_up(Time due) {
+  if (clock_.measures(due)) tally_.late_wake_ups.record(real_now() - due);
+}
+
 void Recorder::count_dirty_pages(uint64_t pages) {
   if (clock_.measures(real_now())) tally_.dirty_pages += pages;
 }

@@ -41,6 +41,7 @@ class Recorder {
   // For a guest that has died in mid-wait.
   void count_open_wait(Time from) { count_stall({{WaitCause::unfinished, from}}, clock_.end()); }
   void count_swap_out(Time chosen);
+  void count_wake_up(Time due);
   void count_dirty_pages(uint64_t pages);
   void count_used_prefetch();
   void count_refusal();

@@ -75,6 +75,8 @@ struct Tally {
   uint64_t used_prefetches = 0;
   FlatHistogram faults;
   FlatHistogram swap_outs;
+  // How late each sleep ended. That is no stall, so a pager's use of cores could hide there.
+  FlatHistogram late_wake_ups;
 };
 
 }  // namespace tierswap

@@ -116,6 +116,8 @@ std::string as_json(const Report& report) {
                   {"stall_by_cause", stall_by_cause(report.all)},
                   {"fault_us", percentiles(report.all.faults)},
                   {"swap_out_us", percentiles(report.swap_outs)},
+                  {"late_wake_up_us", percentiles(report.late_wake_ups)},
+                  {"late_wake_up_seconds", seconds(report.late_wake_ups.sum)},
                   {"grant_us", percentiles(report.service.measured.latencies[Counters::grant])},
                   {"tiers", tiers(report.service.measured)},
                   {"local_fullness", local_fullness(report)},

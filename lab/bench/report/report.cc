@@ -99,6 +99,7 @@ Report compile_report(const Scenario& scenario, const GuestProcesses& guests,
     add_to(report.groups[guest.group_index], report.guests.back());
     add_to(report.all, report.guests.back());
     report.swap_outs += tally.swap_outs.to_histogram();
+    report.late_wake_ups += tally.late_wake_ups.to_histogram();
     report.dirty_bytes += tally.dirty_pages * kPageSize;
     report.used_prefetches += tally.used_prefetches;
     report.refused += tally.refusals;

@@ -66,6 +66,7 @@ struct Report {
   std::vector<GroupReport> groups;
   GroupReport all;
   Histogram swap_outs;
+  Histogram late_wake_ups;  // Of guests with mapped RAM.
   ServiceRecord service;
   uint64_t dirty_bytes = 0;
   // The stored pages that were read ahead of need, and those that memory guests then found ready.

@@ -26,6 +26,11 @@ std::string verdict(const Report& report) {
     text += fmt::format("           {} more refused in the warm-up or the final check\n",
                         report.refused_unmeasured);
   }
+  if (const Histogram& late = report.late_wake_ups; late.count() > 0) {
+    text += fmt::format("  Wake-ups {} late on average, {} at p99, after {} sleeps; not stall\n",
+                        format_duration(late.sum / static_cast<int64_t>(late.count())),
+                        format_duration(late.quantile(0.99)), late.count());
+  }
   const double cpu = seconds(Duration(report.count(Counters::cpu_ns)));
   text += fmt::format("  CPU      {:.1f} s in the daemons, or {:.2f} cores\n", cpu,
                       cpu / seconds(report.measured_for));

@@ -9,7 +9,7 @@ CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-
 NINJA := ninja $(if $(JOBS),-j$(JOBS))
 
 .PHONY: all demo demo-vm bench-live live-programs deb clean format lint fingerprints
-.PHONY: test test-quick test-all soak test-kernels upgrade-test audit campaign tsan fuzz
+.PHONY: test test-quick test-all soak test-kernels test-page-idle upgrade-test audit campaign tsan fuzz
 .PHONY: test-programs sanitized threads releases guest kernels packages guest-packages test-packages kernel-packages
 
 all: $(BUILD)/build.ninja
@@ -51,6 +51,13 @@ test-all: test-programs
 
 test-kernels: test-programs kernels
 	@BUILD=$(BUILD) tools/run-tests --kernels $(ONLY)
+
+# Debian's kernels cannot track by accessed bits, so this compiles one that can: see journal/2690.
+test-page-idle: test-programs $(BUILD)/page-idle/initrd
+	python3 -m tests.kernels.boot page-idle --processors=2 -- $(BUILD)/unit_tests \
+	  '--gtest_filter=PageUse*:PagerTest.*:HugePageTest.*:PinnedStore*'
+	python3 -m tests.kernels.boot page-idle -- $(BUILD)/unit_tests '--gtest_filter=AccessedBitsOfKvm.*'
+	python3 -m tests.kernels.boot page-idle -- python3 -m unittest tests.kernels.under_kvm
 
 test-programs: $(BUILD)/build.ninja guest test-packages
 	$(NINJA) -C $(BUILD) tierswap tierswap-lab unit_tests live-programs
@@ -142,6 +149,9 @@ KERNEL_6.12 := linux-image-6.12-amd64
 kernels: $(BUILD)/kernels/6.1/initrd $(BUILD)/kernels/6.12/initrd
 $(BUILD)/kernels/%/initrd: tests/kernels/build.sh tests/kernels/init | guest kernel-packages
 	tests/kernels/build.sh $(KERNEL_$*) $(BUILD)/guest/busybox $(@D)
+$(BUILD)/page-idle/initrd: $(addprefix tests/kernels/,build-with-page-idle.sh page_idle.config init) | guest kernel-packages
+	@tools/install-packages tests/kernels/page-idle-packages.txt
+	tests/kernels/build-with-page-idle.sh $(BUILD)/guest/busybox $(@D)
 
 kernel-packages: test-packages
 	@tools/install-packages tests/kernels/packages.txt

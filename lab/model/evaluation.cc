@@ -8,7 +8,6 @@
 #include "base/size.h"
 #include "bench/workload.h"
 #include "format/packed_page.h"
-#include "model/model_guest.h"
 
 namespace tierswap {
 namespace {
@@ -24,11 +23,13 @@ void in_parallel(size_t count, auto work) {
 }
 
 // Each guest has a policy of its own, as a policy belongs to one thread.
-PagedGuest run_guest(const GuestSpec& guest, const std::string& policy_name, Duration end) {
+PagedGuest run_guest(const GuestSpec& guest, const std::string& policy_name, Tracking tracking,
+                     Duration end) {
   const AccessSchedule schedule = schedule_of(guest.replay, guest.group->resident / kPageSize, end);
   const std::unique_ptr<Policy> policy = make_policy(policy_name);
-  PagedGuest paged{policy ? page_guest(schedule, *policy) : page_guest_optimally(schedule),
-                   schedule.pages};
+  PagedGuest paged{
+      policy ? page_guest(schedule, *policy, tracking) : page_guest_optimally(schedule),
+      schedule.pages};
   for (size_t page = 0; page < std::min<size_t>(guest.sample->size(), 512); ++page) {
     paged.packed_bytes.push_back(
         std::max<uint32_t>(pack(guest.sample->page(page)).bytes.size(), 1));
@@ -38,10 +39,10 @@ PagedGuest run_guest(const GuestSpec& guest, const std::string& policy_name, Dur
 
 // One score for each guest.
 std::vector<Score> run_hosts(const Scenario& scenario, const std::vector<GuestSpec>& guests,
-                             const std::string& policy_name) {
+                             const std::string& policy_name, Tracking tracking) {
   std::vector<PagedGuest> paged(guests.size());
   in_parallel(guests.size(), [&](size_t index) {
-    paged[index] = run_guest(guests[index], policy_name, scenario.duration);
+    paged[index] = run_guest(guests[index], policy_name, tracking, scenario.duration);
   });
   std::vector<Score> scores(guests.size());
   in_parallel(scenario.cluster.hosts, [&](size_t host) {
@@ -59,8 +60,8 @@ std::vector<Score> run_hosts(const Scenario& scenario, const std::vector<GuestSp
 }
 
 Evaluation evaluate_one(const Scenario& scenario, const std::vector<GuestSpec>& guests,
-                        const std::string& policy_name) {
-  const std::vector<Score> scores = run_hosts(scenario, guests, policy_name);
+                        const std::string& policy_name, Tracking tracking) {
+  const std::vector<Score> scores = run_hosts(scenario, guests, policy_name, tracking);
   Evaluation result{.policy = policy_name, .groups = std::vector<Score>(scenario.groups.size())};
   for (const GuestSpec& guest : guests) {
     const Score& score = scores[guest.index];
@@ -86,7 +87,8 @@ std::string describe_groups(const Scenario& scenario, const std::vector<Evaluati
 }  // namespace
 
 Result<std::vector<Evaluation>> evaluate(const Scenario& scenario,
-                                         const std::vector<std::string>& policies) {
+                                         const std::vector<std::string>& policies,
+                                         Tracking tracking) {
   for (const std::string& name : policies) {
     if (name == kOptimum || make_policy(name)) continue;
     return fail(Code::invalid, fmt::format("no policy is called {}; use {}, or {}", name,
@@ -97,7 +99,7 @@ Result<std::vector<Evaluation>> evaluate(const Scenario& scenario,
   std::vector<Evaluation> evaluations;
   evaluations.reserve(policies.size());
   for (const std::string& name : policies) {
-    evaluations.push_back(evaluate_one(scenario, workload->guests(), name));
+    evaluations.push_back(evaluate_one(scenario, workload->guests(), name, tracking));
   }
   return evaluations;
 }

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "bench/scenario.h"
+#include "model/model_guest.h"
 #include "model/model_host.h"
 
 namespace tierswap {
@@ -19,7 +20,8 @@ struct Evaluation {
 };
 
 Result<std::vector<Evaluation>> evaluate(const Scenario& scenario,
-                                         const std::vector<std::string>& policies);
+                                         const std::vector<std::string>& policies,
+                                         Tracking tracking);
 
 std::string describe(const Scenario& scenario, const std::vector<Evaluation>& evaluations);
 

@@ -73,11 +73,13 @@ class Memory {
 
 class ModelGuest {
  public:
-  ModelGuest(const AccessSchedule& schedule, Policy& policy)
+  ModelGuest(const AccessSchedule& schedule, Policy& policy, Tracking tracking)
       : limit_(schedule.resident_limit),
         tracks_(limit_ < schedule.pages),
+        tracking_(tracking),
         memory_(schedule.pages),
         mapped_(schedule.pages),
+        touched_(schedule.pages),
         loading_(schedule.pages),
         resident_(policy.make_resident_set(schedule.pages)),
         prefetcher_(policy.make_prefetcher(schedule.pages,
@@ -96,9 +98,9 @@ class ModelGuest {
     }
     if (!memory_.holds(access.page)) {
       fault(access);
-    } else if (!mapped_[access.page]) {
-      mapped_[access.page] = true;
-      memory_.map_again(access.page, schedule_time_);
+    } else {
+      if (!mapped_[access.page]) memory_.map_again(access.page, schedule_time_);
+      mapped_[access.page] = touched_[access.page] = true;
     }
     memory_.use(access.page, schedule_time_);
     if (access.op == Op::write) memory_.store(access.page);
@@ -132,7 +134,7 @@ class ModelGuest {
   void install(PageNo page, Need need) {
     if (memory_.held() == limit_) evict();
     memory_.bring_in(page, need != Need::prefetch, schedule_time_);
-    mapped_[page] = true;
+    mapped_[page] = touched_[page] = true;
     resident_->insert(page, need);
     while (tracks_ && memory_.held() > limit_ / 2 && resident_->wants_scan()) scan();
   }
@@ -141,27 +143,32 @@ class ModelGuest {
     for (;; --spare_credit_) {
       const std::optional<PageNo> victim = resident_->evict();
       if (!victim || !memory_.holds(*victim)) broken("a full guest has a resident victim");
-      if (mapped_[*victim] && spare_credit_ > 0) {
+      if (touched_[*victim] && spare_credit_ > 0) {
         resident_->restore(*victim);
         continue;
       }
       spare_credit_ = std::min(spare_credit_ + tuning::kSparesPerEviction, tuning::kMaxSpareCredit);
-      mapped_[*victim] = false;
+      mapped_[*victim] = touched_[*victim] = false;
       return memory_.evict(*victim, schedule_time_);
     }
   }
 
   void scan() {
     const PageRange pages = resident_->next_scan();
-    const auto first = mapped_.begin() + pages.first;
-    resident_->on_scanned(pages, {first, first + pages.count});
+    const auto first = touched_.begin() + pages.first;
+    const BlockUse use = resident_->on_scanned(pages, {first, first + pages.count});
     std::fill_n(first, pages.count, false);
+    if (tracking_ == Tracking::accessed_bits && use == BlockUse::in_use)
+      return resident_->on_marked_idle(pages);
+    std::fill_n(mapped_.begin() + pages.first, pages.count, false);
   }
 
   uint32_t limit_;
   bool tracks_;
+  Tracking tracking_;
   Memory memory_;
   std::vector<bool> mapped_;
+  std::vector<bool> touched_;
   std::vector<bool> loading_;
   std::unique_ptr<ResidentSet> resident_;
   std::unique_ptr<Prefetcher> prefetcher_;
@@ -189,8 +196,8 @@ std::vector<uint32_t> next_uses(const AccessSchedule& schedule) {
 
 }  // namespace
 
-SwapLog page_guest(const AccessSchedule& schedule, Policy& policy) {
-  ModelGuest guest(schedule, policy);
+SwapLog page_guest(const AccessSchedule& schedule, Policy& policy, Tracking tracking) {
+  ModelGuest guest(schedule, policy, tracking);
   for (const Access& access : schedule.accesses) guest.perform(access);
   return guest.take_log();
 }

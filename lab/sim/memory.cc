@@ -52,7 +52,7 @@ Result<> Memory::install(PageNo first, ByteView contents) {
     if (frame.present) violation("page {} is installed over itself", first + count);
     frame.content = content_id_of(contents.substr(count++ * kPageSize, kPageSize));
     frame.present = frame.mapped = true;
-    frame.is_protected = false;
+    frame.is_protected = frame.is_idle = false;
     ++resident_;
     if (held_pages() > binding_limit_) violation("over the resident limit of {}", binding_limit_);
   }
@@ -127,7 +127,7 @@ Result<> Memory::collapse(PageRange range) {
     return fail(world_.random().chance(0.5) ? Code::conflict : Code::io);
   for (Frame& frame : frames(range)) {
     if (!frame.present) violation("a collapse at page {} meets a hole", range.first);
-    frame.is_protected = false;
+    frame.is_protected = frame.is_idle = false;
     frame.is_huge = frame.mapped = true;
   }
   return {};
@@ -160,7 +160,8 @@ Task<ContentId> Memory::access(PageNo page, std::optional<ContentId> replacement
     deliver_soon();
     co_await waiting_.emplace(page, Promise<>())->second.future();
   }
-  frame.mapped = true;
+  minor_faults_ += !std::exchange(frame.mapped, true);
+  frame.is_idle = false;
   co_return std::exchange(frame.content, replacement.value_or(frame.content));
 }
 
@@ -182,11 +183,16 @@ void Memory::finish_free() {
   frees_.pop_front();
 }
 
-std::vector<bool> Memory::mapped(PageRange pages) const {
-  std::vector<bool> mapped;
+std::vector<bool> Memory::touched(PageRange pages) const {
+  std::vector<bool> touched;
   for (PageNo page = pages.first; page < pages.end(); ++page)
-    mapped.push_back(frames_.at(page).mapped);
-  return mapped;
+    touched.push_back(frames_.at(page).mapped && !frames_.at(page).is_idle);
+  return touched;
+}
+
+bool Memory::mark_idle(PageRange pages, const std::vector<bool>& which) {
+  for (uint32_t i = 0; i < pages.count; ++i) frames_.at(pages.first + i).is_idle |= which[i];
+  return true;
 }
 
 void Memory::unmap(PageRange pages) {

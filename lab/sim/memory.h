@@ -47,8 +47,10 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   void note_limit(uint32_t pages) override { noted_limit_ = pages; }
   GuestClaim noted_claim() const override { return claim_; }
   void note_claim(GuestClaim claim) override { claim_ = claim; }
-  std::vector<bool> mapped(PageRange pages) const override;
+  std::vector<bool> touched(PageRange pages) const override;
   void unmap(PageRange pages) override;
+  bool has_accessed_bits() const override { return has_accessed_bits_; }
+  bool mark_idle(PageRange pages, const std::vector<bool>& which) override;
   void stop(Error reason) override;
 
   // Loads the page, or stores `replacement` to it. Returns what the page held before.
@@ -57,6 +59,8 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   // A lower limit binds from the moment that the guest first comes within it.
   void set_resident_limit(uint32_t pages);
   void set_unmaps(bool unmaps) { unmaps_ = unmaps; }
+  void offer_accessed_bits() { has_accessed_bits_ = true; }  // Before a pager starts.
+  uint64_t minor_faults() const { return minor_faults_; }
   const std::optional<Error>& stopped() const { return stopped_; }
   void stop_khugepaged() { has_khugepaged_ = false; }
   // Linux 6.1 calls a page a hole while it is being moved, as each protected victim is.
@@ -79,6 +83,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
     bool is_protected = false;
     bool saved = false;
     bool mapped = false;
+    bool is_idle = false;
     bool is_huge = false;
   };
   struct Free {
@@ -96,6 +101,8 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   std::vector<Frame> frames_;
   uint32_t resident_ = 0;
   bool has_khugepaged_ = true;
+  bool has_accessed_bits_ = false;
+  uint64_t minor_faults_ = 0;
   bool hides_protected_pages_ = false;
   uint32_t resident_limit_;
   uint32_t binding_limit_ = resident_limit_;

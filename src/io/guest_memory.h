@@ -119,11 +119,17 @@ class GuestMemory {
   virtual GuestClaim noted_claim() const = 0;
   virtual void note_claim(GuestClaim claim) = 0;
 
-  // The guest's page table shows which pages it uses. Unmapping a present page keeps its contents,
-  // and the kernel maps it again at the next touch, without the pager. Both calls are only hints:
-  // the guest may unmap late or never, and where its page table cannot be read nothing is mapped.
-  virtual std::vector<bool> mapped(PageRange pages) const = 0;
-  virtual void unmap(PageRange pages) = 0;  // For the loop.
+  // Which pages have been touched since they came in, were unmapped or were marked idle. All of
+  // these calls are only hints: the guest may unmap late or never, and where its page table cannot
+  // be read nothing is touched.
+  virtual std::vector<bool> touched(PageRange pages) const = 0;
+  std::vector<bool> mapped(PageRange pages) const { return touched(pages); }
+  // For the loop. A present page keeps its contents, and the kernel maps it again at the next
+  // touch, without the pager.
+  virtual void unmap(PageRange pages) = 0;
+  virtual bool has_accessed_bits() const = 0;  // It never changes.
+  // Clears those bits, and leaves the pages mapped. False if it could not.
+  virtual bool mark_idle(PageRange pages, const std::vector<bool>& which) = 0;
 
   // A step in serving a fault begins now. Nothing depends on it but measurements.
   virtual void stamp(FaultStep /*step*/) {}

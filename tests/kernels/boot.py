@@ -2,7 +2,8 @@
 
     python3 -m tests.kernels.boot 6.12 -- build/unit_tests '--gtest_filter=PagerTest.*'
 
-`make kernels` fetches them. QEMU emulates a processor with AMD-V, so the machine has KVM even if this one has none. It has no network.
+`make kernels` fetches them, and `make test-page-idle` compiles one more, named page-idle.
+QEMU emulates a processor with AMD-V, so the machine has KVM even if this one has none. It has no network.
 It sees /usr, /etc, the project and its build, and can change none of them.
 """
 
@@ -17,6 +18,7 @@ from tests.harness.processes import ROOT, TIERSWAP, run
 
 BUILD = Path(TIERSWAP).parent
 SHARED = [Path("/usr"), Path("/etc"), ROOT, BUILD]
+KERNELS = {folder.name: folder for pattern in ("kernels/*", "page-idle") for folder in BUILD.glob(pattern)}
 DISK_BYTES = 8 << 30
 RAM_MIB = 2048
 # An emulated processor is too slow for the kernel's checks of its clocks. `init` starts the other processors: see linux_guest.py.
@@ -44,7 +46,7 @@ def boot(kernel: str, processors: int, nodes: int, command: list[str], job: Path
     with open(job / "disk", "wb") as disk:
         disk.truncate(DISK_BYTES)
     run("/sbin/mkfs.ext4", job / "disk")
-    files = BUILD / "kernels" / kernel
+    files = KERNELS[kernel]
     subprocess.run(["qemu-system-x86_64", "-accel", "tcg", "-cpu", "max", "-smp", str(processors), "-m", str(RAM_MIB), "-nodefaults", "-no-reboot",
                     *numa_options(nodes, processors),
                     "-display", "none", "-serial", "stdio", "-kernel", files / "vmlinuz", "-initrd", files / "initrd", "-append", KERNEL_OPTIONS,
@@ -58,7 +60,7 @@ def boot(kernel: str, processors: int, nodes: int, command: list[str], job: Path
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("kernel", choices=[folder.name for folder in BUILD.glob("kernels/*")])
+    parser.add_argument("kernel", choices=KERNELS)
     parser.add_argument("--processors", type=int, default=1,
                         help="default: 1. More are faster, but QEMU's emulation of AMD-V then now and then resets a guest under KVM")
     parser.add_argument("--nodes", type=int, choices=(1, 2), default=1, help="NUMA nodes; default: 1")

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace tierswap {
+namespace {
+
+// Reading a page's accessed bit can take 20 µs, and a worker has other guests' prefetches to load.
+constexpr uint32_t kAccessedBitsPerJob = 64;
+
+}  // namespace
 
 // A guest that is far from having to evict, or is growing into a loan, is spared the minor faults.
 bool AccessTracker::is_due() const {
@@ -10,26 +16,48 @@ bool AccessTracker::is_due() const {
          !frames_.refaults().is_growing() && frames_.resident_set().wants_scan();
 }
 
-// Reading a page table takes a lock of the guest's, so it is left to a worker.
 Task<> AccessTracker::scan_loop() {
   for (;;) {
     while (!is_due()) co_await due_.wait();
     const PageRange pages = frames_.resident_set().next_scan();
-    std::vector<bool> mapped;
     const bool is_huge = frames_.huge_ranges().is_huge(pages.first);
-    const Time began = loop_.now();
-    co_await workers_.offload([&] { mapped = memory_.mapped(pages); });
-    prefetch_price_.note_work(pages.count, loop_.now() - began);
-    const auto mapped_pages = static_cast<uint32_t>(std::ranges::count(mapped, true));
+    const std::vector<bool> touched = co_await read(pages);
     if (is_huge) {
       const PageRange range = frames_.huge_ranges().range_around(pages.first);
       co_await workers_.offload([&] { memory_.split(range); });
     }
     frames_.huge_ranges().on_split(pages.first);
-    if (mapped_pages > 0) memory_.unmap(pages);
-    frames_.refaults().on_scan(mapped_pages);
-    frames_.resident_set().on_scanned(pages, mapped);
+    const BlockUse use = frames_.resident_set().on_scanned(pages, touched);
+    bool is_marked = false;
+    if (memory_.has_accessed_bits() && use == BlockUse::in_use && !is_huge)
+      co_await workers_.offload([&] { is_marked = memory_.mark_idle(pages, touched); });
+    if (is_marked) {
+      frames_.resident_set().on_marked_idle(pages);
+      continue;
+    }
+    const auto touched_pages = static_cast<uint32_t>(std::ranges::count(touched, true));
+    if (touched_pages > 0 || memory_.has_accessed_bits()) memory_.unmap(pages);
+    frames_.refaults().on_scan(touched_pages);
   }
+}
+
+// Reading a page table takes a lock of the guest's, so it is left to a worker. Only the waits for
+// that worker and for the loop show a lack of cores.
+Task<std::vector<bool>> AccessTracker::read(PageRange pages) {
+  const uint32_t most = memory_.has_accessed_bits() ? kAccessedBitsPerJob : pages.count;
+  std::vector<bool> touched;
+  for (PageRange part{pages.first, 0}; part.end() < pages.end();) {
+    part = {part.end(), std::min(pages.end() - part.end(), most)};
+    const Time began = loop_.now();
+    Duration worked{};
+    co_await workers_.offload([&] {
+      const Time started = loop_.now();
+      std::ranges::copy(memory_.touched(part), std::back_inserter(touched));
+      worked = loop_.now() - started;
+    });
+    prefetch_price_.note_work(part.count, loop_.now() - began - worked);
+  }
+  co_return touched;
 }
 
 }  // namespace tierswap

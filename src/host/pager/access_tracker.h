@@ -1,7 +1,12 @@
-// Learns from the kernel which pages a guest uses. For each range that the policy asks about, it
-// reads which pages are mapped, and then has the guest unmap them. A page that is mapped at the
-// next visit has been touched in between. That touch costs the guest a minor fault, so the policy
-// asks only as fast as pages come in. It belongs to one pager, on that pager's loop.
+// Learns from the kernel which pages a guest uses. For each block that the policy asks about, it
+// reads which pages have been touched, and then resets that in one of two ways. It belongs to one
+// pager, on that pager's loop.
+//
+// - The guest unmaps the block. The next touch of each page then costs it a minor fault, so the
+//   policy asks only as fast as pages come in.
+// - Where the kernel offers accessed bits, a block that is in use is marked idle instead, which
+//   costs no faults. Other blocks are still unmapped: few of their pages will be touched, and the
+//   rest can then be evicted without interrupting the guest's processors.
 #pragma once
 
 #include "host/pager/frames.h"
@@ -32,6 +37,7 @@ class AccessTracker {
  private:
   bool is_due() const;
   Task<> scan_loop();
+  Task<std::vector<bool>> read(PageRange pages);
 
   Loop& loop_;
   WorkerScope& workers_;

@@ -49,7 +49,7 @@ Task<> Collapser::consider(PageRange range) {
     std::optional<Result<>> result;
     const Time began = loop_.now();
     co_await workers_.offload([&] {
-      const auto unused = std::ranges::count(memory_.mapped(range), false);
+      const auto unused = std::ranges::count(memory_.touched(range), false);
       if (unused <= range.count / tuning::kPagesPerUnusedToCollapse)
         result = memory_.collapse(range);
     });

@@ -225,10 +225,9 @@ LinuxGuestMemory::LinuxGuestMemory(Link link, std::string name, Fd memory, Userf
       faults_(std::move(faults)),
       state_(std::move(state)),
       process_(open_process_of(link_)),
-      pagemap_(::openat(process_.get(), "pagemap", O_RDONLY | O_CLOEXEC)),
       huge_pages_(memory_, faults_, this->state().collapse, process_of(link_)),
       seems_small_(divide_up(pages(), kPagesPerHugePage)) {
-  if (pagemap_) return;
+  if (use_.can_read_page_table()) return;
   spdlog::warn(
       "the page table of VM {} cannot be read, so its pages are evicted without regard to their "
       "use; run the daemon as the guest's user, or with CAP_SYS_PTRACE",
@@ -507,17 +506,6 @@ std::optional<uint32_t> LinuxGuestMemory::noted_limit() const {
   const uint32_t noted = state().noted_limit_plus_one;
   if (noted == 0) return std::nullopt;
   return std::min(noted - 1, pages());
-}
-
-std::vector<bool> LinuxGuestMemory::mapped(PageRange pages) const {
-  constexpr uint64_t kPresentBit = uint64_t{1} << 63;
-  std::vector<uint64_t> entries(pages.count);
-  const uint64_t first = faults_.address() / kPageSize + pages.first;
-  std::ignore = ::pread(pagemap_.get(), entries.data(), entries.size() * sizeof(uint64_t),
-                        static_cast<off_t>(first * sizeof(uint64_t)));
-  std::vector<bool> mapped(pages.count);
-  for (uint32_t i = 0; i < pages.count; ++i) mapped[i] = (entries[i] & kPresentBit) != 0;
-  return mapped;
 }
 
 void LinuxGuestMemory::unmap(PageRange pages) {

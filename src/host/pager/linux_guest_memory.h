@@ -21,6 +21,7 @@
 #include "host/pager/guarded_mapping.h"
 #include "host/pager/guest_cpuset.h"
 #include "host/pager/linux_huge_pages.h"
+#include "host/pager/page_use.h"
 #include "host/pager/pager.h"
 #include "host/pager/pin_finder.h"
 #include "host/pager/version_sum.h"
@@ -84,8 +85,12 @@ class LinuxGuestMemory final : public GuestMemory {
   void note_limit(uint32_t pages) override;
   GuestClaim noted_claim() const override { return state().claim; }
   void note_claim(GuestClaim claim) override { state().claim = claim; }
-  std::vector<bool> mapped(PageRange pages) const override;
+  std::vector<bool> touched(PageRange pages) const override { return use_.touched(pages); }
   void unmap(PageRange pages) override;
+  bool has_accessed_bits() const override { return use_.has_accessed_bits(); }
+  bool mark_idle(PageRange pages, const std::vector<bool>& which) override {
+    return use_.mark_idle(pages, which);
+  }
   void stamp(FaultStep step) override;
   void stop(Error reason) override;
 
@@ -157,7 +162,7 @@ class LinuxGuestMemory final : public GuestMemory {
   GuardedMapping versions_;  // Only saved pages are looked up, so a memfd stays sparse.
   bool has_file_of_versions_ = false;
   Fd process_;  // The guest's folder in /proc.
-  Fd pagemap_;
+  PageUse use_{PageUse::Files::of(process_), faults_.address()};
   BulkFaults bulk_faults_{process_};
   GuestCpuset cpuset_{process_};
   LinuxHugePages huge_pages_;

@@ -31,7 +31,8 @@ class LrfuSet final : public ResidentSet {
 
   bool wants_scan() const override { return scan_credit_ > 0 && resident_ > 0; }
   PageRange next_scan() override;
-  void on_scanned(PageRange pages, const std::vector<bool>& touched) override;
+  BlockUse on_scanned(PageRange pages, const std::vector<bool>& touched) override;
+  void on_marked_idle(PageRange pages) override;
 
  private:
   static constexpr int kTimeBits = 20;
@@ -58,6 +59,7 @@ class LrfuSet final : public ResidentSet {
   void count_use(Page& page) const;
   void uncount(uint32_t key);
   void remove(PageNo page);
+  float scan_cost(uint32_t block) const;
   void top_up_candidates();
   uint32_t next_block(uint32_t first, uint32_t highest_rank) const;
   void update_lowest_rank(uint32_t block);

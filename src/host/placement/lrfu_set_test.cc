@@ -47,6 +47,38 @@ TEST(LrfuSet, EvictsEachResidentPageOnceAndNoOther) {
   }
 }
 
+// Unmapping pages that only pass through costs no faults, and a storm has no time for their bits.
+TEST(LrfuSet, ABlockIsInUseOnlyIfManyOfItsPagesAreUsedAgain) {
+  constexpr PageRange kBlock{0, 32};
+  LrfuSet set(32 * kBlock.count, kLru);
+  const auto use_after_touching = [&](uint32_t pages) {
+    std::vector<bool> touched(pages, true);
+    touched.resize(kBlock.count);
+    return set.on_scanned(kBlock, touched);
+  };
+  for (PageNo page = 0; page < kBlock.count; ++page) set.insert(page, Need::write);
+  EXPECT_EQ(use_after_touching(kBlock.count), BlockUse::mostly_unused);  // They have just come.
+  EXPECT_EQ(use_after_touching(kBlock.count / 4), BlockUse::in_use);
+  EXPECT_EQ(use_after_touching(1), BlockUse::mostly_unused);
+}
+
+TEST(LrfuSet, MissesPayForTwiceAsManyScansByAccessedBits) {
+  const auto scans = [](bool marks) {
+    LrfuSet set(4096, kLru);
+    uint32_t count = 0;
+    for (PageNo page = 0; page < 8 * 4096; ++page) {
+      set.erase(page % 4096);
+      set.insert(page % 4096, Need::read);
+      for (; set.wants_scan(); count += page >= 4096) {
+        const PageRange block = set.next_scan();
+        if (marks) set.on_marked_idle(block);
+      }
+    }
+    return count;
+  };
+  EXPECT_NEAR(scans(true), 2 * scans(false), 4);
+}
+
 TEST(LrfuSet, EvictsThePageThatWasUsedLongestAgoAndANewcomerLast) {
   LrfuSet set(8, kLru);
   for (const PageNo page : {0, 1, 2, 3}) set.insert(page, Need::read);

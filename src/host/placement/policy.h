@@ -46,6 +46,10 @@ class Ranking {
   virtual bool promotes(Heat heat, Time now) const = 0;
 };
 
+// What a scan has found: whether enough of a block's pages are used again and again that unmapping
+// it would cost many minor faults.
+enum class BlockUse : uint8_t { mostly_unused, in_use };
+
 // Chooses which page leaves a memory guest.
 class ResidentSet {
  public:
@@ -65,7 +69,9 @@ class ResidentSet {
   // A scan tells which pages of a range were touched since its last scan, or since they came in.
   virtual bool wants_scan() const = 0;
   virtual PageRange next_scan() = 0;
-  virtual void on_scanned(PageRange pages, const std::vector<bool>& touched) = 0;
+  virtual BlockUse on_scanned(PageRange pages, const std::vector<bool>& touched) = 0;
+  // That scan costs the guest no faults, so more can be afforded.
+  virtual void on_marked_idle(PageRange pages) = 0;
 };
 
 // Guesses which pages one guest needs next.

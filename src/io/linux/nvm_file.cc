@@ -32,6 +32,13 @@ void answer(Loop& loop, Promise<T> promise, std::type_identity_t<T> result, Dura
           });
 }
 
+// For a read that fills all of it, or fails.
+Bytes uncleared(uint64_t length) {
+  Bytes bytes;
+  bytes.resize_and_overwrite(length, [length](char*, size_t) { return length; });
+  return bytes;
+}
+
 const std::string& name_of(const NvmFileOptions& options) {
   return (options.device.empty() ? options.path : options.device).native();
 }
@@ -329,14 +336,14 @@ class NvmFile final : public Nvm {
       const SectorBuffer sectors(offset, length, sector_size_);
       return contents(sectors, read_fully(file_.get(), sectors.offset(), sectors.all()));
     }
-    Bytes bytes(length, '\0');
+    Bytes bytes = uncleared(length);
     if (const int error = read_fully(file_.get(), offset, bytes)) return failed("read", error);
     return bytes;
   }
 
   Result<Bytes> gather_blocking(std::span<const ByteRange> ranges, uint64_t length,
                                 Cache cache) const {
-    Bytes bytes(length, '\0');
+    Bytes bytes = uncleared(length);
     std::span<char> rest = bytes;
     for (const auto [offset, count] : ranges) {
       if (cache == Cache::bypassed || options_.direct) {

@@ -136,12 +136,10 @@ Task<Result<std::optional<std::string>>> LaunchServer::why_unpaged(launch::Reque
   if (request.use == launch::Use::incoming_ram)
     former = co_await source.find_record(/*asks_every_host=*/true);
   if (former && former->is_opted_out() && !preset) co_return kWhyOptedOutIsUnpaged;
-  if (!start.may_nest()) co_return std::nullopt;
-  // In doubt it has the feature. If it has not, it only gains one.
-  const std::optional<GuestParts> last = settings_.recall(request.name, start, {}, 0);
-  const bool was_paged = former ? former->ram_bytes() > 0 : last && !last->main.may_run_elsewhere();
-  if (was_paged) co_return std::nullopt;
-  co_return launch::kWhyNestingIsUnpaged;
+  // Nothing says whether a saved state is from a paged run. If it is, the guest only gains a feature.
+  const bool is_paged_at_source = former && former->ram_bytes() > 0;
+  if (start.may_nest() && !is_paged_at_source) co_return launch::kWhyNestingIsUnpaged;
+  co_return std::nullopt;
 }
 
 Task<Result<launch::Vm>> LaunchServer::provide_disk(launch::Request request, ClientProcess launcher,

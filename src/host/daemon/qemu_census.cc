@@ -116,8 +116,8 @@ Accounting account_for(const Qemu& qemu, const pb::ShardStatus& host) {
   }
   for (const pb::VmStatus& vm : host.vms()) {
     if (vm.sockets().memory() != qemu.memory_socket) continue;
-    // Without any shared memory, it has yet to attach.
-    if ((vm.in_use() && !vm.memory().is_released()) || qemu.shared_bytes == 0)
+    // A VM that is not memory yet awaits its guest.
+    if ((vm.in_use() && !vm.memory().is_released()) || !vm.spec().is_memory())
       return {vm.spec().name(), {}, qemu.private_bytes + qemu.memfd_bytes};
   }
   return {{}, "`tierswap vm unpage` has released it", all_bytes};

@@ -65,6 +65,7 @@ TEST_F(QemuCensusTest, LeavesOutPagedRamUntilTheGuestIsReleased) {
   pb::ShardStatus host;
   pb::VmStatus& vm = *host.add_vms();
   vm.mutable_spec()->set_name("web@0");
+  vm.mutable_spec()->set_is_memory(true);
   vm.mutable_sockets()->set_memory(socket);
   vm.set_in_use(true);
   EXPECT_THAT(account_for(found().at(0), host), FieldsAre("web@0", "", 5 * kMiB));

@@ -9,8 +9,10 @@
 
 namespace tierswap::launch {
 
-// What the VM is for. A swap disk gets a new, transient VM, unless the guest has its own here. Only
-// an answer says `none`: the guest is to run without a VM, and the text says why.
+// What the VM is for. A swap disk gets a new, transient VM, unless the guest has its own here.
+//
+// An answer says `ram`, with two exceptions. With `none`, the guest is to run without a VM, and the
+// text says why. With `incoming_ram`, its source never switches to post-copy.
 enum class Use : uint8_t { ram, disk, incoming_disk, incoming_ram, own_disk, plugged_ram, none };
 
 // Both directions use this layout. The text is a VM's name, a socket's path or an error. After

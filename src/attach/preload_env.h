@@ -26,6 +26,9 @@ inline constexpr const char* kUserfaultfdDevice = "TIERSWAP_USERFAULTFD_DEVICE";
 // launch/arrival.h.
 inline constexpr const char* kArrivalMonitor = "TIERSWAP_ARRIVAL_MONITOR";
 inline constexpr const char* kArrivalLifeline = "TIERSWAP_ARRIVAL_LIFELINE";
+// If it is set, a request for post-copy gives a pre-copy. It is 1 if the guest comes from a QEMU
+// that does the same. See preload/post_copy.h.
+inline constexpr const char* kSourceNeverSwitches = "TIERSWAP_SOURCE_NEVER_SWITCHES";
 // A file that QEMU is told to read its configuration from, and that the library stands in for. So
 // the library knows QEMU from the programs that start it.
 inline constexpr const char* kConfigFile = "TIERSWAP_CONFIG_FILE";

@@ -30,7 +30,10 @@ void send_answer(const Fd& socket, const Result<Vm>& answer) {
   if (answer && !answer->why_unpaged.empty()) {
     send(socket, {.use = Use::none}, answer->why_unpaged);
   } else if (answer) {
-    send(socket, {.size_bytes = answer->size_bytes, .limit_bytes = answer->resident_bytes},
+    send(socket,
+         {.size_bytes = answer->size_bytes,
+          .limit_bytes = answer->resident_bytes,
+          .use = answer->source_never_switches ? Use::incoming_ram : Use::ram},
          answer->socket + '\0' + answer->dimms.text(), answer->userfaultfd_device.get());
   } else {
     send(socket, {.code = std::to_underlying(answer.error().code)}, answer.error().message);
@@ -45,6 +48,7 @@ Result<Vm> receive_answer(const Fd& socket) {
   Vm vm{message->text(), message->size_bytes, message->limit_bytes, std::move(device)};
   std::string rest(message->padded_text.begin(), message->padded_text.end());
   vm.dimms = DimmVm::parse(rest.erase(0, vm.socket.size() + 1));
+  vm.source_never_switches = message->use == Use::incoming_ram;
   return vm;
 }
 

@@ -28,6 +28,8 @@ struct Vm {
   // /dev/userfaultfd, if the daemon may open it. Whoever holds it needs no privilege to page RAM.
   Fd userfaultfd_device = Fd();
   DimmVm dimms{};  // Only for a launcher that has named its `dimm_bytes`.
+  // The guest migrates from a QEMU that tierswap-qemu has paged. See attach/preload/post_copy.h.
+  bool source_never_switches = false;
   // If this is set, nothing else is. Only a launcher that has named a `fallback` gets it.
   std::string why_unpaged{};
 };

@@ -33,6 +33,14 @@ class Nova(unittest.TestCase):
         launcher = laid_over_usr(switched_root(self.cluster.scratch / "root", Path("/usr/bin") / QEMU))
         self.source, self.target = (self.enterContext(LibvirtHost(self.cluster, host, public, launcher)) for host in range(2))
 
+    def migrate(self, name: str) -> str:
+        """With the flag that many clouds always set. Returns the error, if it fails."""
+        streams = self.cluster.scratch / "streams"
+        streams.mkdir(exist_ok=True)
+        streams.chmod(0o777)
+        done = self.source.virsh("migrate", "--live", "--postcopy", name, self.target.uri, f"unix://{streams}/{name}", check=False)
+        return done.stderr if done.returncode else ""
+
     def test_an_instance_is_paged_and_migrates_while_a_file_backed_one_runs_unpaged(self) -> None:
         self.cluster.command("vm", "preset", UUID, "--host", 0, "--resident", "96MiB", "--max", "96MiB")
         self.source.define("instance-00000001", 256, DEVICES, INSTANCE)
@@ -43,10 +51,7 @@ class Nova(unittest.TestCase):
         guest.type("churn 130")
         guest.expect("all right")
 
-        streams = self.cluster.scratch / "streams"
-        streams.mkdir()
-        streams.chmod(0o777)
-        self.source.virsh("migrate", "--live", "instance-00000001", self.target.uri, f"unix://{streams}/web")
+        self.assertEqual(self.migrate("instance-00000001"), "")
         guest = self.target.console("instance-00000001")
         guest.type("round")
         guest.expect("all right")
@@ -55,6 +60,14 @@ class Nova(unittest.TestCase):
         listed = wait_until(lambda: self.cluster.command("vm", "ls", "--unpaged", "--json", check=False).stdout, "the hosts to list their guests")
         self.assertEqual({(guest["name"], guest["host"], guest["why_unpaged"].partition(":")[0]) for guest in json.loads(listed)},
                          {("instance-00000001", "host/1", ""), ("instance-00000002", "host/0", "memory-backend-file")})
+
+    def test_a_source_that_could_switch_to_post_copy_is_refused_by_name(self) -> None:
+        self.source.define("instance-00000003", 64, "", INSTANCE)
+        self.cluster.command("vm", "preset", UUID, "--host", 0, "--unpaged")
+        self.cluster.command("vm", "preset", UUID, "--host", 1, "--paged")
+        self.source.virsh("start", "instance-00000003")
+        self.assertIn("tierswap: this guest's source could switch to post-copy", self.migrate("instance-00000003"))
+        self.assertEqual(self.source.virsh("domstate", "instance-00000003").stdout.strip(), "running")
 
 
 if __name__ == "__main__":

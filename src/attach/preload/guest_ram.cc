@@ -19,6 +19,7 @@
 #include "attach/launch_message.h"
 #include "attach/paged_memory.h"
 #include "attach/preload/plugged_ram.h"
+#include "attach/preload/post_copy.h"
 #include "attach/preload/qemu_objects.h"
 #include "attach/preload/syscall_filter.h"
 #include "attach/preload_env.h"
@@ -346,6 +347,8 @@ void note_machine_is_made() {
   if (is_machine_made.load(std::memory_order_relaxed)) return;
   is_machine_made = true;
   check_plugged_devices(check_device);
+  if (std::getenv(kSourceNeverSwitches) != nullptr)
+    turn_post_copy_into_pre_copy(number_in(kSourceNeverSwitches) == 1);
 }
 
 std::optional<void*> claim_ram(void* address, size_t bytes, int protection, int flags, int fd) {

@@ -204,6 +204,8 @@ Task<Result<LaunchServer::RamStart>> LaunchServer::plan(launch::Request request,
       co_return fail(heard);
   }
   start.arrival = arrival_from(former);
+  // Only tierswap-qemu names a fallback, and it has kept its guests from post-copy ever since.
+  start.source_never_switches = former && former->start().fallback() != pb::GuestStart::NEVER;
   if (!former && start.last && guest.resumes()) former = joined(*start.last);
   if (former && request.size_bytes > 0) scale_to(ram_bytes, *former);
   const Result<pb::GuestRecord> record = plan_ram(guest, former, ram_bytes, config_.overcommit);
@@ -266,9 +268,11 @@ Task<Result<launch::Vm>> LaunchServer::prepare(RamStart start, pb::VmStatus vm,
   if (ready && start.request.use == launch::Use::incoming_ram)
     ready = add_guard(vm.sockets().memory(), attach::CopyState::complete);
   if (!ready) co_return fail(ready);
-  co_return launch::Vm{vm.sockets().memory(), vm.spec().size_bytes(),
-                       record.limits().resident_bytes(),
-                       Fd(::open("/dev/userfaultfd", O_RDWR | O_CLOEXEC))};
+  co_return launch::Vm{.socket = vm.sockets().memory(),
+                       .size_bytes = vm.spec().size_bytes(),
+                       .resident_bytes = record.limits().resident_bytes(),
+                       .userfaultfd_device = Fd(::open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)),
+                       .source_never_switches = start.source_never_switches};
 }
 
 // A record names its launcher only until shortly after that has exited.

@@ -29,6 +29,7 @@ class LaunchServer {
     ClientProcess launcher;
     std::optional<GuestParts> last;  // Of the guest's last QEMU on this host.
     TransientVms::Arrival arrival = TransientVms::Arrival::start;
+    bool source_never_switches = false;
     pb::GuestRecord record{};  // For the VM that has the guest's name.
   };
 

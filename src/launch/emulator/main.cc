@@ -165,10 +165,12 @@ Result<Ram> page_ram(QemuCommand& command, const Call& call, const pb::VmLimits&
   if (!vm->why_unpaged.empty()) return Ram(std::unexpect, vm->why_unpaged);
   std::vector sockets{vm->socket};
   if (vm->dimms.size_bytes > 0) sockets.push_back(vm->dimms.socket);
+  const bool source_never_switches = vm->source_never_switches;
   const Result<> prepared = prepare_environment(command, vm_name_for(*guest), std::move(*vm));
   if (!prepared && call.stock) return Ram(std::unexpect, prepared.error().message);
   if (!prepared) return fail(prepared);
   introduce_to_library(command, kFileOfLibrary);
+  ::setenv(preload::kSourceNeverSwitches, source_never_switches ? "1" : "0", 1);
   return sockets;
 }
 

@@ -234,10 +234,10 @@ class HotPlugTest(PagedRamTest):
 class MigrationTest(PagedRamTest):
     hosts = 2
 
-    def migrate_slowly(self, source, target, vm, fault):
+    def migrate_slowly(self, source, target, vm, fault, *options):
         """Injects the fault once the target has had to swap out. Returns whether the migration succeeded."""
         with ThreadPoolExecutor() as pool:
-            migration = pool.submit(self.migrate, source, target, "--bandwidth", 30, check=False)
+            migration = pool.submit(self.migrate, source, target, "--bandwidth", 30, *options, check=False)
             wait_until(lambda: self.vms().get(vm, {}).get("used_bytes") or migration.done(), "the target to swap out")
             source.virsh("migrate-setspeed", "web", 1)
             fault()
@@ -253,7 +253,15 @@ class MigrationTest(PagedRamTest):
         first.define("web", 256, self.emulator, RESIDENT)
         guest = first.boot("web")
         self.fill(guest, 150)
-        self.assertIn("not supported", self.migrate(first, second, "--postcopy", check=False).stderr)
+
+        def ask_for_post_copy_and_end_the_target():
+            """A guest that had switched would be lost with its target."""
+            self.assertIn("tierswap: a paged guest cannot switch", first.virsh("migrate-postcopy", "web", check=False).stderr)
+            second.virsh("destroy", "web")
+
+        self.assertFalse(self.migrate_slowly(first, second, "web@1", ask_for_post_copy_and_end_the_target, "--postcopy"))
+        self.check_round(guest)
+        self.expect_only("web@0")
 
         self.assertFalse(self.migrate_slowly(first, second, "web@1", lambda: second.virsh("destroy", "web")))
         self.check_round(guest)

@@ -9,7 +9,8 @@
 
 namespace tierswap::launch {
 
-// What the VM is for. A swap disk gets a new, transient VM, unless the guest has its own here.
+// What the VM is for. A swap disk gets a new, transient VM, unless the guest has its own here. With
+// `none`, the guest will run unpaged, and the answer is `unreachable` until its RAM's size is free.
 //
 // An answer says `ram`, with two exceptions. With `none`, the guest is to run without a VM, and the
 // text says why. With `incoming_ram`, its source never switches to post-copy.

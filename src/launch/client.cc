@@ -1,6 +1,7 @@
 #include "launch/client.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 
 #include <map>
 
@@ -103,6 +104,24 @@ Result<> check_is_set_up(const fs::path& folder) {
     if (!failed_with(socket, Code::io) || attempts == tuning::kMaxLaunchDenials)
       return fail(socket);
   }
+}
+
+void make_room(const fs::path& folder, uint64_t ram_bytes) {
+  if (ram_bytes == 0) return;
+  LinuxLoop loop;
+  const Time deadline = loop.now() + tuning::kRoomRetry.timeout;
+  for (Retry retry(loop, tuning::kRoomRetry); !retry.is_exhausted(); loop.run(retry.wait())) {
+    const Fd socket = connect_to_launch_socket(folder);
+    if (!socket) return;
+    send_request(socket, {.size_bytes = ram_bytes, .use = Use::none});
+    pollfd answer{.fd = socket.get(), .events = POLLIN};
+    if (::poll(&answer, 1, static_cast<int>(std::max(deadline - loop.now(), Duration()) / 1ms)) <=
+        0)
+      break;
+    if (!failed_with(receive_answer(socket), Code::unreachable)) return;
+  }
+  tell_user(
+      "tierswap: paged guests have not made room for this one in time; it starts all the same\n");
 }
 
 // Only a daemon that serves says that it has no VM of that name.

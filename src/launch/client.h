@@ -19,6 +19,10 @@ Result<Vm> ask_host(const std::vector<std::filesystem::path>& folders, const Req
 // does not wait for one that is down.
 Result<> check_is_set_up(const std::filesystem::path& folder);
 
+// Has the host take back what it has lent of the memory that an unpaged guest will need. It waits
+// for that a limited time, and not at all for a daemon that is down.
+void make_room(const std::filesystem::path& folder, uint64_t ram_bytes);
+
 // Returns once the daemon serves. It fails only if that daemon cannot be asked.
 Result<> await_host(const std::filesystem::path& folder);
 

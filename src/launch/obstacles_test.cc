@@ -79,6 +79,13 @@ TEST(Obstacles, AQemuThatNoManagerHasStartedIsLeftUnpaged) {
               Optional(HasSubstr("neither libvirt nor Proxmox")));
 }
 
+TEST(Obstacles, OnlyRamOutsideFilesAndHugePagesTakesFreeMemory) {
+  EXPECT_EQ(of_proxmox(ram_in("memory-backend-memfd,share=on")).anonymous_ram_bytes(), 512 << 20);
+  EXPECT_EQ(of_proxmox(ram_in("memory-backend-memfd,hugetlb=on")).anonymous_ram_bytes(), 0);
+  EXPECT_EQ(of_proxmox(ram_in("memory-backend-file,mem-path=/a")).anonymous_ram_bytes(), 0);
+  EXPECT_EQ(of_proxmox({"-mem-path", "/dev/hugepages"}).anonymous_ram_bytes(), 0);
+}
+
 TEST(Obstacles, TellsHowAGuestComesByNestedVirtualization) {
   EXPECT_EQ(of_libvirt({"-cpu", "Cascadelake-Server,vmx=on"}).nesting(), Nesting::in_a_model);
   EXPECT_EQ(of_libvirt({"-cpu", "EPYC,svm=off"}).nesting(), Nesting::none);

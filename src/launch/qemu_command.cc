@@ -286,6 +286,15 @@ uint64_t QemuCommand::dimm_bytes() const {
   return ram_bytes() - preload::ram_bytes_of(blocks_with(main_backends()));
 }
 
+uint64_t QemuCommand::anonymous_ram_bytes() const {
+  const std::set<std::string> ram = ram_backends();
+  for (Properties& object : options("object", "qom-type")) {
+    if (ram.contains(object["id"]) && (object.contains("mem-path") || is_on(object["hugetlb"])))
+      return 0;
+  }
+  return arguments_of("mem-path").empty() ? ram_bytes() : 0;
+}
+
 uint64_t QemuCommand::max_ram_bytes() const {
   std::vector<std::string> sizes = values("m", "size", "maxmem");
   if (sizes.empty()) sizes = machine_values("memory.max-size");

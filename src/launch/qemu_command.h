@@ -63,7 +63,10 @@ class QemuCommand {
   // The blocks of memory that QEMU maps as it starts, in that order. Empty if it is not QEMU.
   std::vector<preload::Block> memory_blocks() const;
   uint64_t ram_bytes() const;
-  uint64_t dimm_bytes() const;     // The part of that which is DIMMs.
+  uint64_t dimm_bytes() const;  // The part of that which is DIMMs.
+  // Zero if the RAM is in a file or in huge pages, which take none of the machine's free memory or
+  // give it back.
+  uint64_t anonymous_ram_bytes() const;
   uint64_t max_ram_bytes() const;  // Zero unless memory can be plugged in.
 
   // Fails if the guest has something that cannot be safe with paged RAM, and names it.

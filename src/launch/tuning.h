@@ -13,6 +13,9 @@ constexpr RetryPolicy kLaunchRetry{.delay = 20ms, .max_delay = 1s};
 // believes that it lacks permission only after this many attempts in a row, which take over 2 s.
 constexpr int kMaxLaunchDenials = 8;
 
+// How long an unpaged guest waits for its host to take back loans. Proxmox gives a start 30 s.
+constexpr RetryPolicy kRoomRetry{.delay = 20ms, .max_delay = 500ms, .timeout = 20s};
+
 // A wait that is longer than this is explained on stderr. A boot storm's waits are shorter.
 constexpr Duration kLaunchPatience = 10s;
 

@@ -31,7 +31,7 @@ class Guest:
         self.command = [str(kvm), "-id", str(vmid), "-name", "web", "-no-shutdown", "-chardev", f"socket,id=qmp,path={folder}/qmp,server=on,wait=off",
                         "-mon", "chardev=qmp,mode=control", "-pidfile", f"{folder}/pid", "-daemonize", "-smbios", f"type=1,uuid={uuid_of(vmid)}",
                         "-nodefaults", "-display", "none", "-m", "size=128,slots=4,maxmem=1024M", "-machine", "accel=tcg,type=pc", "-S", *options]
-        run(*self.command, env={**os.environ, "TIERSWAP_SOCKETS": str(sockets)})
+        self.said = run(*self.command, env={**os.environ, "TIERSWAP_SOCKETS": str(sockets)}).stderr
         self.pid = int((folder / "pid").read_text())
         self._qmp = folder / "qmp"
 
@@ -57,9 +57,11 @@ class Guest:
         return reply["return"]
 
 
-class Proxmox(unittest.TestCase):
+class ProxmoxTest(unittest.TestCase):
+    sharing = "all"
+
     def setUp(self) -> None:
-        self.cluster = self.enterContext(Cluster(hosts=2, etcd_nodes=1, host_nvm="256MiB", pool_node_nvm="256MiB"))
+        self.cluster = self.enterContext(Cluster(hosts=2, etcd_nodes=1, host_nvm="256MiB", pool_node_nvm="256MiB", sharing=self.sharing))
         self.scratch = self.cluster.scratch
         compile_c(Path(__file__).with_name("takes_id.c"), self.scratch / "qemu")
         self.kvm = switched_root(self.scratch / "root", self.scratch / "qemu") / "bin/kvm"
@@ -86,6 +88,8 @@ class Proxmox(unittest.TestCase):
 
         return {guest["pid"]: guest for guest in json.loads(wait_until(listed, "the hosts to list their guests").stdout)}
 
+
+class PagedOrNot(ProxmoxTest):
     def test_guests_of_one_name_are_paged_and_one_moves_with_its_preset_limits_and_a_dimm(self) -> None:
         data = random.Random(1).randbytes(64 * MIB)
         (self.scratch / "data").write_bytes(data)
@@ -124,6 +128,32 @@ class Proxmox(unittest.TestCase):
                           moved.pid: ("host/1", "a preset has opted it out")})
         self.assertGreater(guests[opted_out.pid]["unpaged_bytes"], 128 * MIB)
         wait_until(lambda: "a preset has opted it out" in self.cluster.command("vm", "ls", check=False).stdout, "`vm ls` to say why")
+
+
+class Loans(ProxmoxTest):
+    sharing = "machine"
+
+    def budget(self) -> int:
+        def listed() -> Any:
+            host = json.loads(self.cluster.command("host", "ls", "--json", check=False).stdout or "[{}]")[0]
+            return host.get("vms_in_use") and host["memory_budget_bytes"]
+
+        return int(wait_until(listed, "host/0 to answer"))
+
+    def test_they_are_repaid_before_an_unpaged_guest_starts_and_lent_again_after_its_end(self) -> None:
+        """That guest is as large as the machine, and touches nothing."""
+        entitled = 40 * MIB  # With the DRAM tier.
+        self.preset(100, "--resident", "32MiB")
+        self.start(100, "-mem-prealloc")
+        wait_until(lambda: self.budget() > entitled, "a loan")
+        self.preset(101, "--unpaged")
+        mib = os.sysconf("SC_PHYS_PAGES") // 256
+        with self.start(101, "-m", f"size={mib},maxmem={mib + 1024}M", "-cpu", "qemu64,phys-bits=46", "-machine", "memory-backend=ram",
+                        "-object", f"memory-backend-ram,id=ram,size={mib}M,reserve=off") as unpaged:
+            if "have not made room" not in unpaged.said:
+                self.assertLessEqual(self.budget(), entitled)
+            wait_until(lambda: self.budget() <= entitled, "the loan to be repaid")
+        wait_until(lambda: self.budget() > entitled, "a new loan")
 
 
 if __name__ == "__main__":

@@ -21,6 +21,7 @@
 #include "host/daemon/launch_server.h"
 #include "host/daemon/load_poll.h"
 #include "host/daemon/tuning.h"
+#include "host/daemon/unpaged_demand.h"
 #include "host/daemon/vm_sockets.h"
 #include "host/pager/housekeeping_cores.h"
 #include "registry/registry.h"
@@ -38,6 +39,12 @@ Result<Bytes> read_secret(const std::filesystem::path& file) {
                                          file.string(), kSecretBytes));
 }
 
+Result<MachineMemory> read_memory_with_demand() {
+  Result<MachineMemory> memory = read_machine_memory();
+  if (memory) memory->awaited = static_cast<int64_t>(UnpagedDemand::bytes() / kPageSize);
+  return memory;
+}
+
 ShardOptions shard_options(const HostConfig& config, const Bytes& secret,
                            const HostMachine& machine) {
   return {.cluster = config.cluster,
@@ -48,7 +55,7 @@ ShardOptions shard_options(const HostConfig& config, const Bytes& secret,
           .has_pool = config.has_pool,
           .dram_bytes = config.dram,
           .sharing = parse_sharing(config.sharing).value_or(Sharing::none),
-          .machine_reader = [] { return read_machine_memory(); },
+          .machine_reader = read_memory_with_demand,
           .memory_cap_bytes = saved_memory_cap(config),
           .stall_target = config.stall_target,
           .index_memory = config.index_memory,

@@ -74,6 +74,7 @@ LaunchServer::LaunchServer(LinuxLoop& loop, Network& network, KeyValue& etcd,
       transient_vms_(loop, config, control),
       settings_(loop, config, control),
       listener_(std::move(listener)) {
+  if (parse_sharing(config.sharing) == Sharing::machine) unpaged_.emplace(loop, control.census());
   for (int i = 0; i < tuning::kConcurrentLaunches; ++i) tasks_.spawn(serve_clients());
 }
 
@@ -100,6 +101,8 @@ Task<Result<launch::Vm>> LaunchServer::answer(const Fd& socket) {
   if (!request) co_return fail(request);
   if (request->size_bytes > kMaxVmBytes)
     co_return fail(Code::invalid, "a guest may have 8 TiB at most");
+  if (request->use == launch::Use::none)
+    co_return co_await make_room(request->size_bytes, *launcher);
   if (request->use == launch::Use::own_disk) co_return co_await note_own_disk(*request, *launcher);
   if (request->use == launch::Use::plugged_ram) {
     if (const Result<> safe = check_can_page(*request); !safe) co_return fail(safe);
@@ -136,7 +139,8 @@ Task<Result<std::optional<std::string>>> LaunchServer::why_unpaged(launch::Reque
   if (request.use == launch::Use::incoming_ram)
     former = co_await source.find_record(/*asks_every_host=*/true);
   if (former && former->is_opted_out() && !preset) co_return kWhyOptedOutIsUnpaged;
-  // Nothing says whether a saved state is from a paged run. If it is, the guest only gains a feature.
+  // Nothing says whether a saved state is from a paged run. If it is, the guest only gains a
+  // feature.
   const bool is_paged_at_source = former && former->ram_bytes() > 0;
   if (start.may_nest() && !is_paged_at_source) co_return launch::kWhyNestingIsUnpaged;
   co_return std::nullopt;
@@ -328,6 +332,16 @@ Task<Result<std::optional<pb::GuestRecord>>> LaunchServer::record_of(std::string
   }
   const std::optional<ClientProcess> launcher = launcher_in(*record);  // It may be unpaged.
   co_return launcher && launcher->is_same(hypervisor) ? record : std::nullopt;
+}
+
+// A status reads the machine's memory anew.
+Task<Result<launch::Vm>> LaunchServer::make_room(uint64_t ram_bytes, ClientProcess launcher) {
+  if (!unpaged_) co_return launch::Vm();
+  unpaged_->announce(launcher, ram_bytes);
+  const pb::HostStatus now = co_await control_.status();
+  if (now.shard().memory().owed_bytes() > 0)
+    co_return fail(Code::unreachable, "it is taking back loans");
+  co_return launch::Vm();
 }
 
 // Its guest is about to boot with it, and has locked it already. But a domain's XML may name one VM

@@ -6,6 +6,7 @@
 #include "host/daemon/guest_settings.h"
 #include "host/daemon/handover.h"
 #include "host/daemon/transient_vms.h"
+#include "host/daemon/unpaged_demand.h"
 #include "io/linux/unix_listener.h"
 #include "launch/protocol.h"
 
@@ -47,6 +48,7 @@ class LaunchServer {
   Task<Result<launch::Vm>> provide_disk(launch::Request request, ClientProcess launcher,
                                         SourceSearch& source);
   Task<Result<launch::Vm>> provide_plugged_ram(launch::Request request, ClientProcess hypervisor);
+  Task<Result<launch::Vm>> make_room(uint64_t ram_bytes, ClientProcess launcher);
   Task<Result<launch::Vm>> note_own_disk(launch::Request request, ClientProcess launcher);
   Task<Result<std::optional<pb::GuestRecord>>> record_of(std::string guest,
                                                          ClientProcess hypervisor);
@@ -63,6 +65,7 @@ class LaunchServer {
   KnownHosts hosts_;
   TransientVms transient_vms_;
   GuestSettings settings_;
+  std::optional<UnpagedDemand> unpaged_;  // Only a host that lends the machine's memory has one.
   std::unique_ptr<UnixListener> listener_;
   Scope tasks_;
 };

@@ -91,6 +91,7 @@ std::optional<Qemu> describe(const fs::path& process, const fs::path& socket_fol
             .name = one_line(command.guest_name().value_or("process " + std::to_string(pid))),
             .uuid = one_line(command.uuid()),
             .ram_bytes = command.ram_bytes(),
+            .anonymous_ram_bytes = command.anonymous_ram_bytes(),
             .memory_socket = variable(environment, preload::kSocket),
             .why_unpaged = one_line(variable(environment, launch::kWhyUnpagedVariable))};
   measure(process, qemu);

@@ -20,6 +20,7 @@ struct Qemu {
   std::string name;
   std::string uuid;
   uint64_t ram_bytes = 0;
+  uint64_t anonymous_ram_bytes = 0;
   std::string memory_socket;   // If it has started paged.
   std::string why_unpaged;     // Otherwise, if its launcher has said.
   uint64_t private_bytes = 0;  // With hugetlbfs's pages.

@@ -51,6 +51,9 @@ constexpr uint64_t kTransientSpareQuotaDivisor = 16;
 constexpr size_t kMaxPresets = 16384;
 // A look at the machine's QEMUs takes milliseconds, unless one of them hangs in the kernel.
 constexpr Duration kQemuCensusTimeout = 2s;
+// How often it is repeated while a guest runs unpaged. What that guest has touched meanwhile is
+// counted twice until then, which only lends less.
+constexpr Duration kUnpagedDemandInterval = 1s;
 // The control loop's workers write presets and take that census, one of each at a time.
 constexpr size_t kControlWorkers = 2;
 

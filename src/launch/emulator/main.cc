@@ -221,6 +221,7 @@ Result<std::vector<std::string>> prepare(QemuCommand& command, const Call& call)
     ::setenv(kWhyUnpagedVariable, ram->error().c_str(), 1);
     if (disks->empty() && command.starter() == Starter::libvirt)
       tell_user("tierswap: this guest is not paged: {}\n", ram->error());
+    make_room(folder, command.anonymous_ram_bytes());
   }
   std::vector<std::string> words = command.words();
   if (command.is_incoming() && !sockets.empty()) {

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Two changes met. Paged guests now borrow the machine's free memory ([2660]()), and under [the switch](2780-one-switch-for-a-hosts-qemu.md) a guest that cannot be paged starts unasked. One with VFIO pins all of its RAM at once, several times faster than borrowers can swap out. Beyond the reserve, Linux would kill a guest. We saw this by reading, and did not run a machine out of memory.
+Two changes met. Paged guests now borrow the machine's free memory, and under [the switch](2780-one-switch-for-a-hosts-qemu.md) a guest that cannot be paged starts unasked. One with VFIO pins all of its RAM at once, several times faster than borrowers can swap out. Beyond the reserve, Linux would kill a guest. We saw this by reading, and did not run a machine out of memory.
 
 | Option | Verdict, on paper |
 |---|---|

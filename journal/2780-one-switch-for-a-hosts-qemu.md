@@ -55,6 +55,14 @@ Several hosts may share a machine, so a QEMU belongs to the host whose socket fo
 In etcd, a preset would hold on every host. But the proxy lets a node write only its own records, and a guest that must not be paged should start without etcd. So each host keeps its own, in synced files. A file has a checksum, since an emptied one would parse as "page it".
 An opt-out follows a migrating guest by the same call as its limits: the source finds the reason in the census. We did not copy the preset to the target, where nobody would ever delete it.
 
+## AppArmor
+
+We loaded Debian 12's own profile for libvirt's guests, with the package's rules, on an emulated Linux 6.1, and enforced it. Only the socket folder's path was changed. A paged and an unpaged QEMU started through the switch. The paged one took a DIMM, outlived its daemon and migrated (one run, by hand, without libvirtd). The kernel logged one denial of ours, `sys_ptrace`, which is harmless since the daemon passes `/dev/userfaultfd`.
+
+## What we got wrong
+
+The package's `prerm` first looked for the diversion in the text of `dpkg-divert --list`. That is translated, so in another language the removal would have left a dead link in QEMU's place. It now asks `--listpackage`.
+
 ## Not tested
 
-No real Nova or Proxmox has run this. AppArmor's rules are not tested under enforcement.
+No real Nova or Proxmox has run this.

@@ -6,6 +6,7 @@
 #include "bench/local/bare_disk.h"
 #include "format/checksum.h"
 #include "format/serial.h"
+#include "host/pool_client/pair_put.h"
 #include "io/gather.h"
 #include "registry/names.h"
 
@@ -67,18 +68,18 @@ Task<Result<IntakeClient::Stored>> IntakeClient::put() {
   put.set_data(data_);
   put.set_checksum(checksum_);
   std::vector<Link> nodes = links_->all();
-  Link partner;
-  for (const Time end = loop_.now() + kCallTimeout; !partner;) {
+  std::optional<Permit> permit;
+  for (const Time end = loop_.now() + kCallTimeout; !permit;) {
     if (loop_.now() >= end) co_return fail(Code::unreachable, "the pool gives no permit");
     co_await permits_->await_turn();
     for (size_t i = nodes.size(); i > 1; --i) std::swap(nodes[i - 1], nodes[loop_.random() % i]);
-    partner = co_await permits_->request(nodes[0], {nodes.begin() + 1, nodes.end()}, data_.size());
+    permit = co_await permits_->request(nodes[0], {nodes.begin() + 1, nodes.end()}, data_.size());
   }
-  put.set_partner(partner->member.id());
+  put.set_partner(permit->nodes[1]->member.id());
   const pb::Reply reply =
-      co_await links_->call_pair(nodes[0], partner, std::move(request), kCallTimeout);
+      co_await put_on_pair(loop_, *links_, *permits_, *permit, std::move(request), kCallTimeout);
   if (const Result<> stored = outcome(reply); !stored) co_return fail(stored);
-  co_return Stored{name, {nodes[0], partner}};
+  co_return Stored{name, permit->nodes};
 }
 
 Task<Result<>> IntakeClient::send_loop(Time end, uint64_t live_bytes) {

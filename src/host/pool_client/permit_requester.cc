@@ -25,7 +25,7 @@ Task<> PermitRequester::await_turn() {
     co_await changed_.wait();
 }
 
-Task<Link> PermitRequester::request(Link primary, std::vector<Link> partners, uint64_t bytes) {
+Task<std::optional<Permit>> PermitRequester::request(Link primary, std::vector<Link> partners, uint64_t bytes) {
   const Time start = loop_.now();
   pb::Request request;
   pb::PermitRequest& wanted = *request.mutable_upload_permit();
@@ -44,17 +44,27 @@ Task<Link> PermitRequester::request(Link primary, std::vector<Link> partners, ui
   timeout_.note_answer(now - start);
   if (reply.permit().is_contended()) held_up_at_ = now;
   const Link partner = partner_in(reply, partners);
-  if (partner) {
-    permitted_.add(bytes, now);
-    failed_at_.erase(primary->id());
-    // This node has a queue too. A host that kept to it would get more or less than its share.
-    if (reply.permit().is_contended()) failed_at_.clear();
-  } else {
+  if (!partner) {
     failed_at_[primary->id()] = now;
     if (partners.size() == 1) failed_at_[partners[0]->id()] = now;
     co_await Retry(loop_, tuning::kPermitRetry).wait(now - start);
+    co_return std::nullopt;
   }
-  co_return partner;
+  permitted_.add(bytes, now);
+  failed_at_.erase(primary->id());
+  // This node has a queue too. A host that kept to it would get more or less than its share.
+  if (reply.permit().is_contended()) failed_at_.clear();
+  Permit permit{{primary, partner}};
+  if (reply.permit().has_partners_version())
+    permit.versions = {reply.permit().own_version(), reply.permit().partners_version()};
+  co_return permit;
+}
+
+// If this is lost, the permit lapses.
+Task<> PermitRequester::send_back(Permit permit) {
+  pb::Request request;
+  request.set_return_permit(permit.nodes[1]->member.id());
+  co_await links_.call(permit.nodes[0], &PoolLink::reads, std::move(request), timeout_.get());
 }
 
 Time PermitRequester::last_failure_on(PoolNodeId node) const {

@@ -12,15 +12,21 @@
 
 namespace tierswap {
 
+struct Permit {
+  std::array<Link, 2> nodes;  // The one that has given it, and the partner that it has chosen.
+  std::optional<PairVersions> versions;
+};
+
 class PermitRequester {
  public:
   PermitRequester(Loop& loop, PoolLinks& links) : loop_(loop), links_(links), changed_(loop) {}
 
   // The caller may then choose its nodes, and call request() without waiting for anything else.
   Task<> await_turn();
-  // Returns the partner that `primary` has chosen, or null if it has no time now or does not
-  // answer.
-  Task<Link> request(Link primary, std::vector<Link> partners, uint64_t bytes);
+  // Returns nothing if `primary` has no time now or does not answer.
+  Task<std::optional<Permit>> request(Link primary, std::vector<Link> partners, uint64_t bytes);
+  // For a put that the first node does not relay, since it cannot see when that has ended.
+  void give_back(const Permit& permit) { scope_.spawn(send_back(permit)); }
 
   // Whether an upload has lately had to wait for its turn.
   bool is_pool_busy() const { return held_up_at_ > loop_.now() - tuning::kBusyPoolMemory; }
@@ -29,6 +35,8 @@ class PermitRequester {
   Time last_failure_on(PoolNodeId node) const;
 
  private:
+  Task<> send_back(Permit permit);
+
   Loop& loop_;
   PoolLinks& links_;
   std::list<Done> queue_;
@@ -38,6 +46,7 @@ class PermitRequester {
   std::map<PoolNodeId, Time> failed_at_;
   AdaptiveTimeout timeout_{tuning::kMinPermitTimeout, tuning::kPoolWriteTimeout};
   Signal changed_;
+  Scope scope_;
 };
 
 }  // namespace tierswap

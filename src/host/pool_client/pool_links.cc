@@ -283,12 +283,14 @@ Task<pb::Reply> PoolLinks::call_pair(Link primary, Link partner, pb::Request req
   const auto failing = failing_since_.find(ids);
   if (failing != failing_since_.end() &&
       machine_.loop.now() >= failing->second + tuning::kCarryPutsAfter) {
-    std::vector<pb::Reply> said = co_await introduce(pair, timeout);
+    const std::vector<pb::Reply> said = co_await introduce(pair, timeout);
     for (const pb::Reply& reply : said) {
       if (!outcome(reply)) co_return reply;
     }
-    if (!said[0].relay().reaches_other() || !said[1].relay().reaches_other())
-      co_return co_await carry(pair, std::move(said), std::move(request), timeout);
+    if (!said[0].relay().reaches_other() || !said[1].relay().reaches_other()) {
+      const PairVersions versions = {said[0].relay().version(), said[1].relay().version()};
+      co_return co_await carry(pair, versions, std::move(request), timeout);
+    }
     failing_since_.erase(ids);
   }
   pb::Reply reply =
@@ -313,25 +315,27 @@ Task<std::vector<pb::Reply>> PoolLinks::introduce(std::array<Link, 2> pair, Dura
 }
 
 // Each node checks the other as that was introduced, so it must be the same process that stores.
-Task<pb::Reply> PoolLinks::carry(std::array<Link, 2> pair, std::vector<pb::Reply> introductions,
+Task<pb::Reply> PoolLinks::carry_to(std::array<Link, 2> pair, PairVersions versions, size_t node,
+                                    pb::Request request, Duration timeout) {
+  request.mutable_relay()->set_other(pair[1 - node]->member.id());
+  *request.mutable_relay()->mutable_others_version() = versions[1 - node];
+  request.mutable_relay()->set_is_first(node == 0);
+  pb::Reply reply = co_await call(pair[node], &PoolLink::writes, std::move(request), timeout);
+  if (outcome(reply) && reply.relay().version().run() != versions[node].run())
+    co_return error_reply({Code::unreachable, node_name(pair[node]->id()) + " has restarted"});
+  co_return reply;
+}
+
+Task<pb::Reply> PoolLinks::carry(std::array<Link, 2> pair, PairVersions versions,
                                  pb::Request request, Duration timeout) {
-  pb::Reply reply;
-  for (const size_t i : {0, 1}) {
-    pb::Relay& relay = *request.mutable_relay();
-    relay.set_other(pair[1 - i]->member.id());
-    *relay.mutable_others_version() = introductions[1 - i].relay().version();
-    relay.set_is_first(i == 0);
-    reply = co_await call(pair[i], &PoolLink::writes, request, timeout);
-    if (!outcome(reply)) break;
-    if (reply.relay().version().run() != introductions[i].relay().version().run())
-      co_return error_reply({Code::unreachable, node_name(pair[i]->id()) + " has restarted"});
-  }
+  pb::Reply reply = co_await carry_to(pair, versions, 0, request, timeout);
+  if (outcome(reply)) reply = co_await carry_to(pair, versions, 1, request, timeout);
   // Otherwise the first node may make another copy, for fear that the second has missed the refill.
   if (outcome(reply) && request.has_refill_segment()) {
     pb::Request news;
     pb::Relay& relay = *news.mutable_relay();
     relay.set_other(pair[1]->member.id());
-    *relay.mutable_others_version() = introductions[1].relay().version();
+    *relay.mutable_others_version() = versions[1];
     *relay.mutable_refilled_name() = request.refill_segment().name();
     *relay.mutable_refilled_generation() = request.refill_segment().generation();
     co_await call(pair[0], &PoolLink::writes, std::move(news), timeout);

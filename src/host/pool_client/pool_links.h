@@ -41,6 +41,7 @@ struct PoolLink {
   Time awaited_since;  // While there are uploads: the last end of one, or the start of the first.
 };
 using Link = std::shared_ptr<PoolLink>;
+using PairVersions = std::array<pb::InventoryVersion, 2>;
 
 class PoolLinks {
  public:
@@ -76,6 +77,9 @@ class PoolLinks {
   // If the two cannot reach each other, it carries the request to both (pool/manager/host_relay.h),
   // and the reply then has `relay`.
   Task<pb::Reply> call_pair(Link primary, Link partner, pb::Request request, Duration timeout);
+  // Sends a put or a refill to one node of a pair, and introduces the other by its version.
+  Task<pb::Reply> carry_to(std::array<Link, 2> pair, PairVersions versions, size_t node,
+                           pb::Request request, Duration timeout);
   // Any thread may call this. It says whether one of a segment's holders seems to answer reads.
   bool can_read(std::span<const PoolNodeId> holders) const;
   // How many of these nodes have answered without a break since that time.
@@ -91,8 +95,7 @@ class PoolLinks {
   Task<bool> ask_for_members(Link link);
   Task<> ping_loop(Link link);
   Task<std::vector<pb::Reply>> introduce(std::array<Link, 2> pair, Duration timeout);
-  Task<pb::Reply> carry(std::array<Link, 2> pair, std::vector<pb::Reply> introductions,
-                        pb::Request request, Duration timeout);
+  Task<pb::Reply> carry(std::array<Link, 2> pair, PairVersions versions, pb::Request request, Duration timeout);
 
   Machine machine_;
   Index& index_;

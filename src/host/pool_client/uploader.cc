@@ -6,6 +6,7 @@
 #include "format/checksum.h"
 #include "format/segment.h"
 #include "format/serial.h"
+#include "host/pool_client/pair_put.h"
 #include "host/pool_client/tuning.h"
 
 namespace tierswap {
@@ -106,9 +107,9 @@ Task<std::optional<Uploader::Route>> Uploader::await_permit(const Upload& upload
     Claim claim = upload.frees_space ? Claim::compaction : Claim::own_room;
     if (!upload.frees_space && needs_last_resort(bytes)) claim = Claim::last_resort;
     const std::vector<Link> nodes = choose_nodes(upload, bytes, claim);
-    const Link partner =
+    const std::optional<Permit> permit =
         co_await permits_.request(nodes[0], {nodes.begin() + 1, nodes.end()}, bytes);
-    if (partner) co_return Route{nodes[0], partner, claim};
+    if (permit) co_return Route{*permit, claim};
   }
 }
 
@@ -145,8 +146,8 @@ Task<> Uploader::attempt(std::shared_ptr<Upload> upload, Segment segment, pb::Pu
   segment.bytes = contents.data().size();
   ++upload->attempts;
   if (!upload->under_way.empty()) rare_path<"host: a late upload is hedged">();
-  const auto pair =
-      upload->under_way.emplace(upload->under_way.end(), route.primary, route.partner);
+  const auto& [primary, partner] = route.permit.nodes;
+  const auto pair = upload->under_way.emplace(upload->under_way.end(), primary, partner);
   const Result<> stored = co_await put(route, segment, std::move(contents));
   upload->under_way.erase(pair);
   upload->changed.notify();
@@ -159,7 +160,7 @@ Task<> Uploader::attempt(std::shared_ptr<Upload> upload, Segment segment, pb::Pu
   settle(segment.name);
   drop({segment.name});
   // The reply brought the first node's figures, but the second may be the one without room.
-  if (failed_with(stored, Code::no_space)) credit_.note_refusal(*route.partner, segment.bytes);
+  if (failed_with(stored, Code::no_space)) credit_.note_refusal(*partner, segment.bytes);
 }
 
 // A shard that is within its reservation finds no room if the pool has lost a node, or if another
@@ -220,7 +221,8 @@ std::vector<Link> Uploader::best_first(uint64_t bytes, Claim claim, bool was_ref
 }
 
 Task<Result<>> Uploader::put(Route route, Segment& segment, pb::PutSegment contents) {
-  const auto& [primary, partner, claim] = route;
+  const auto& [permit, claim] = route;
+  const auto& [primary, partner] = permit.nodes;
   segment.holders = {primary->id(), partner->id()};
   pb::Request request;
   auto& put = *request.mutable_put_segment() = std::move(contents);
@@ -238,7 +240,7 @@ Task<Result<>> Uploader::put(Route route, Segment& segment, pb::PutSegment conte
   }
   primary->upload_bytes += 2 * space;
   const pb::Reply reply =
-      co_await links_.call_pair(primary, partner, std::move(request), tuning::kPoolWriteTimeout);
+      co_await put_on_pair(loop_, links_, permits_, permit, std::move(request), tuning::kPoolWriteTimeout);
   const Result<> stored = outcome(reply);
   if (stored) hedge_delay_.note_answer(loop_.now() - start);
   primary->upload_bytes -= 2 * space;
@@ -246,7 +248,7 @@ Task<Result<>> Uploader::put(Route route, Segment& segment, pb::PutSegment conte
     --link->uploads;
     if (stored) link->awaited_since = loop_.now();
   }
-  // Only the primary answers, so the partner's figure is an estimate until it next does.
+  // Only the primary answers a relayed put, so the partner's figure is an estimate until it next does.
   if (pb::Credit& credit = partner->credit; stored && !reply.has_relay()) {
     credit.set_used_bytes(credit.used_bytes() + space);
     const auto less_space = [space](uint64_t room) { return room - std::min(space, room); };

@@ -46,8 +46,7 @@ class Uploader {
   struct Upload;
   enum class Claim : uint8_t { own_room, compaction, last_resort };
   struct Route {
-    Link primary;
-    Link partner;
+    Permit permit;
     Claim claim{};
   };
 

@@ -114,6 +114,10 @@ Task<pb::Reply> OwnerDispatcher::answer(std::string caller, pb::Request request,
   if (auto refusal = check_owner(state_, caller, owner)) co_return std::move(*refusal);
   if (request.has_read_ledger() && request.epoch() == 0)
     co_return co_await ledgers_.read(owner, request.read_ledger());
+  if (const PoolNodeId other{request.relay().other()};
+      request.has_relay() && is_relayed(request) &&
+      co_await is_replaced(peers_, other, request.relay().others_version()))
+    co_return error_reply({Code::conflict, "another process serves as " + node_name(other)});
   if (auto refusal = check_fence(fences_, request)) co_return std::move(*refusal);
   pb::Reply reply = co_await dispatch(std::move(request), std::move(checked));
   reply.clear_inventory_version();

@@ -31,7 +31,7 @@ Task<pb::Reply> answer_while_starting(const PoolState& state, SegmentStore& stor
 class OwnerDispatcher {
  public:
   OwnerDispatcher(Journal& journal, const PoolState& state, SegmentStore& store, Fences& fences,
-                  Grants& grants, const Membership& membership, ReplicaTracker& replicas,
+                  Grants& grants, const Membership& membership, Peers& peers, ReplicaTracker& replicas,
                   Scrub& scrub, Packer& packer, SegmentForwarder& segment_forwarder,
                   HostRelay& relay, LedgerStore& ledgers)
       : journal_(journal),
@@ -40,6 +40,7 @@ class OwnerDispatcher {
         fences_(fences),
         grants_(grants),
         membership_(membership),
+        peers_(peers),
         replicas_(replicas),
         scrub_(scrub),
         packer_(packer),
@@ -62,6 +63,7 @@ class OwnerDispatcher {
   Fences& fences_;
   Grants& grants_;
   const Membership& membership_;
+  Peers& peers_;
   ReplicaTracker& replicas_;
   Scrub& scrub_;
   Packer& packer_;

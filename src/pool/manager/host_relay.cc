@@ -5,6 +5,12 @@
 
 namespace tierswap {
 
+void HostRelay::introduce(pb::Permit& permit) const {
+  if (!permit.has_partner()) return;
+  *permit.mutable_own_version() = peers_.own_version();
+  *permit.mutable_partners_version() = peers_.last_stated_version(PoolNodeId{permit.partner()});
+}
+
 Task<pb::Reply> HostRelay::answer(pb::Request request, Precheck checked) {
   const PoolNodeId other{request.relay().other()};
   pb::Reply reply;
@@ -26,9 +32,7 @@ Task<pb::Reply> HostRelay::put(PoolNodeId other, pb::Request request, Precheck c
     co_return error_reply(
         {Code::unreachable, node_name(membership_.self()) + " has no peer " + node_name(other)});
   }
-  if (peers_.is_replaced(other, request.relay().others_version()))
-    co_return error_reply({Code::conflict, "another process serves as " + node_name(other)});
-  rare_path<"forwarder: a host carries a put to both nodes">();
+  if (!peers_.version_of(other)) rare_path<"forwarder: a host carries a put to both nodes">();
   *request.mutable_inventory_version() = request.relay().others_version();
   switch (request.body_case()) {
     case pb::Request::kPutSegment:

@@ -1,7 +1,8 @@
-// This node's side of a put that a host carries to both nodes itself, because they cannot reach
-// each other. The host asks both for their inventory versions. It then sends the put to the first
-// node, with the second one's version, and once that is durable to the second, with the first
-// one's. The put counts only if neither node has restarted by then. The node's loop owns this.
+// This node's side of a put that a host carries to both nodes itself. Each node gets it with the
+// other's inventory version, and the put counts only if both are still those processes. The host
+// has the versions from its permit, and sends both puts at once. If the nodes cannot reach each
+// other, it asks each for its version, and sends the puts in turn, and its refills too. The node's
+// loop owns this.
 //
 // Invariant: nothing that a host says of a node is kept, except as the partner of that host's
 // segment. So a host that lies harms only itself.
@@ -21,6 +22,8 @@ class HostRelay {
         replicas_(replicas),
         segments_(segments) {}
 
+  // Adds both nodes' versions, if the permit names a partner.
+  void introduce(pb::Permit& permit) const;
   // The request has passed its owner's fence. It takes effect before the first wait.
   Task<pb::Reply> answer(pb::Request request, Precheck checked);
 

@@ -58,7 +58,7 @@ struct Manager {
         borrowing(state, store, grants, peers),
         permits(loop, [this] { return peers.reachable(); }),
         host_relay(store, membership, peers, replicas, segment_forwarder),
-        owner_dispatcher(journal, state, store, fences, grants, membership, replicas, scrub, packer,
+        owner_dispatcher(journal, state, store, fences, grants, membership, peers, replicas, scrub, packer,
                          segment_forwarder, host_relay, ledgers),
         peer_dispatcher(state, store, fences, membership, peers, ledgers, ledger_repair, catch_up,
                         scrub, reporter, segment_forwarder, borrowing),
@@ -316,7 +316,15 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request, Preche
   if (parts_->has_started && caller == host_name(OwnerId{request.owner()})) {
     if (request.has_grant()) parts_->manager->repair.note_reached_by(OwnerId{request.owner()});
     UploadPermits& permits = parts_->manager->permits;
-    if (request.has_upload_permit()) co_return co_await permits.answer(std::move(request));
+    if (request.has_upload_permit()) {
+      pb::Reply reply = co_await permits.answer(std::move(request));
+      if (reply.has_permit()) parts_->manager->host_relay.introduce(*reply.mutable_permit());
+      co_return reply;
+    }
+    if (request.has_return_permit()) {
+      permits.take_back(OwnerId{request.owner()}, PoolNodeId{request.return_permit()});
+      co_return {};
+    }
     in_window.emplace(co_await permits.use(request));
   }
   // Many of these in one commit would outgrow the log, however little of them is kept. They wait

@@ -105,6 +105,7 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
   link.hearsay = {};
   if (version_of(node) != version) changed_.notify();
   link.version = version;
+  link.stated = reply.inventory_version();
   link.version_connection = link.peer.connections();
   link.heard_at = machine_.loop.now();
   if (reply.has_replica_query()) {
@@ -207,6 +208,11 @@ std::optional<InventoryVersion> Peers::version_of(PoolNodeId node) const {
   const Link& link = found->second;
   if (!link.peer.responsive() || link.peer.connections() != link.version_connection) return {};
   return is_absent(link) ? std::nullopt : std::optional(link.version);
+}
+
+pb::InventoryVersion Peers::last_stated_version(PoolNodeId node) const {
+  const auto found = links_.find(node);
+  return found == links_.end() ? pb::InventoryVersion() : found->second.stated;
 }
 
 std::vector<PoolNodeId> Peers::all() const {

@@ -54,17 +54,33 @@ Task<Callback> UploadPermits::use(const pb::Request& request) {
   while (window.relayed_bytes >= tuning::kMaxUploadWindowBytes) co_await put_ended_.wait();
   window.relayed_bytes += bytes;
   auto permit = std::ranges::find_if(window.permits, [owner](const Permit& it) {
-    return it.owner == owner && it.lapses_at != kNever;
+    return it.owner == owner && !it.is_used;
   });
+  const bool is_kept = request.relay().keeps_permit() && permit != window.permits.end();
   if (permit == window.permits.end()) permit = window.permits.emplace(permit);
-  *permit = {owner, bytes, kNever};
-  co_return [this, &window, permit] {
+  *permit = {owner, bytes, kNever, true};
+  co_return [this, &window, permit, is_kept] {
     window.relayed_bytes -= permit->bytes;
     put_ended_.notify();
-    window.stored.add(permit->bytes, loop_.now());
-    window.permits.erase(permit);
-    grant_all_that_fit();
+    permit->lapses_at = loop_.now() + tuning::kPermitLifetime;
+    if (!is_kept) close(window, permit);
   };
+}
+
+void UploadPermits::take_back(OwnerId owner, PoolNodeId partner) {
+  const auto found = windows_.find(partner);
+  if (found == windows_.end()) return;
+  Window& window = found->second;
+  const auto permit = std::ranges::find_if(window.permits, [owner](const Permit& it) {
+    return it.owner == owner && it.is_used && it.lapses_at != kNever;
+  });
+  if (permit != window.permits.end()) close(window, permit);
+}
+
+void UploadPermits::close(Window& window, std::list<Permit>::iterator permit) {
+  window.stored.add(permit->bytes, loop_.now());
+  window.permits.erase(permit);
+  grant_all_that_fit();
 }
 
 // No upload passes an earlier one that awaits the same window, or small ones would starve it.

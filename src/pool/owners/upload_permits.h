@@ -6,6 +6,9 @@
 // window is what that pair has lately stored in `kUploadWindowTime`, within fixed bounds.
 // The host that has lately uploaded least goes first.
 //
+// A permit counts until both nodes have answered its put. This node sees that if it relays the put,
+// and is otherwise told by the host.
+//
 // Permits only pace, and nothing about them is journalled. A put without one is taken too, as soon
 // as the largest window would have room for it.
 #pragma once
@@ -34,12 +37,14 @@ class UploadPermits {
   // For any request that has come from its owner. A put or a refill waits for room in its
   // window, and takes that up until the result is called.
   Task<Callback> use(const pb::Request& request);
+  void take_back(OwnerId owner, PoolNodeId partner);
 
  private:
   struct Permit {
     OwnerId owner{};
     uint64_t bytes = 0;
-    Time lapses_at;  // Never, once its put has arrived.
+    Time lapses_at;  // Never, while its put is here.
+    bool is_used = false;
   };
   struct Window {
     std::list<Permit> permits;
@@ -54,6 +59,7 @@ class UploadPermits {
     Promise<std::optional<PoolNodeId>> answer;
   };
 
+  void close(Window& window, std::list<Permit>::iterator permit);
   void grant_all_that_fit();
   bool has_room(Window& window, uint64_t bytes, uint64_t min_window_bytes) const;
   bool is_used_by_others(OwnerId owner) const;

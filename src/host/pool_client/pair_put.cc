@@ -1,0 +1,27 @@
+#include "host/pool_client/pair_put.h"
+
+#include "io/gather.h"
+#include "io/on_worker.h"
+
+namespace tierswap {
+
+Task<pb::Reply> put_on_pair(Loop& loop, PoolLinks& links, PermitRequester& permits, Permit permit,
+                            pb::Request request, Duration timeout) {
+  const auto& [nodes, versions] = permit;
+  if (!versions)
+    co_return co_await links.call_pair(nodes[0], nodes[1], std::move(request), timeout);
+
+  auto make_both = [request = std::move(request)]() mutable {
+    return std::array<pb::Request, 2>{request, std::move(request)};
+  };
+  std::array<pb::Request, 2> requests = co_await on_worker(loop, std::move(make_both));
+  requests[0].mutable_relay()->set_keeps_permit(true);
+  std::vector<Task<pb::Reply>> calls;
+  for (const size_t i : {0, 1})
+    calls.push_back(links.carry_to(nodes, *versions, i, std::move(requests[i]), timeout));
+  const std::vector<pb::Reply> replies = co_await gather(std::move(calls));
+  permits.give_back(permit);
+  co_return outcome(replies[0]) ? replies[1] : replies[0];
+}
+
+}  // namespace tierswap

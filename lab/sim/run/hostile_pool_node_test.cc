@@ -226,6 +226,11 @@ TEST_F(HostilePoolNode, HasNoSegmentDroppedAsDead) {
   expect_unharmed();
 }
 
+// The host then sends a segment only to the thief, as it would to a node of release 0.3.0.
+void ask_to_relay(pb::Reply& reply) {
+  if (reply.has_permit()) reply.mutable_permit()->clear_partners_version();
+}
+
 TEST_F(HostilePoolNode, DoesNotVouchForACopyThatItHasNotRelayed) {
   std::set<uint64_t> faked;
   thief.on_request = [&](pb::Request& request) {
@@ -234,6 +239,7 @@ TEST_F(HostilePoolNode, DoesNotVouchForACopyThatItHasNotRelayed) {
     request.mutable_replica_query();  // Which succeeds.
   };
   thief.on_reply = [](pb::Reply& reply) {
+    ask_to_relay(reply);
     if (reply.has_replica_query()) reply.mutable_replica_query()->clear_answers();
   };
   for (int round = 0; round < 10 && faked.size() < 5; ++round) overwrite_some();
@@ -253,6 +259,7 @@ TEST_F(HostilePoolNode, AltersNothingThatItRelays) {
     if (request.has_put_segment()) blank(*request.mutable_put_segment());
     if (request.has_refill_segment()) blank(*request.mutable_refill_segment());
   };
+  thief.on_reply = ask_to_relay;
   for (int round = 0; round < 10 && altered < 5; ++round) overwrite_some();
   ASSERT_GE(altered, 5);
   node(0).kill();

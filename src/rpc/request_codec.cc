@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "base/limits.h"
 #include "rpc/parsing.h"
 #include "rpc/tuning.h"
 
@@ -34,25 +35,28 @@ Bytes segment_header(const pb::Request& request, size_t bytes) {
 
 // It looks no further than a segment's request could go without the segment.
 size_t start_of_last_field(ByteView message) {
-  google::protobuf::io::CodedInputStream in(reinterpret_cast<const uint8_t*>(message.data()),
-                                            tuning::kMinUncopiedSegmentBytes);
+  google::protobuf::io::CodedInputStream in(
+      reinterpret_cast<const uint8_t*>(message.data()),
+      static_cast<int>(std::min(message.size(), tuning::kMinUncopiedSegmentBytes)));
   size_t start = 0;
   while (Wire::SkipField(&in, in.ReadTag())) start = in.CurrentPosition();
   return start;
 }
 
-// Leaves the message alone unless encode_request() has split it.
-std::optional<uint64_t> parse_split(Bytes& message, pb::Request& request) {
-  if (message.size() <= tuning::kMinUncopiedSegmentBytes) return {};
-  const size_t start = start_of_last_field(message);
-  const auto head_bytes = parse_bounded(ByteView(message).substr(0, start), request);
+struct Split {
+  size_t offset = 0;        // Of the segment.
+  uint64_t head_bytes = 0;  // Once parsed.
+};
+
+// Finds nothing unless encode_request() has split the message. It parses the head into `request`.
+std::optional<Split> find_split(ByteView start, size_t length, pb::Request& request) {
+  if (length <= tuning::kMinUncopiedSegmentBytes) return {};
+  const auto head_bytes = parse_head(start, request);
   if (!head_bytes || !segment_in(request)) return {};
-  const ByteView last = ByteView(message).substr(start);
-  for (size_t header = segment_header(request, last.size()).size(); header > 0; --header) {
-    if (last.substr(0, header) != segment_header(request, last.size() - header)) continue;
-    message.erase(0, start + header);
-    *segment_in(request) = std::move(message);
-    return *head_bytes + last.size();
+  const size_t last = start_of_last_field(start);
+  for (size_t header = segment_header(request, length - last).size(); header > 0; --header) {
+    if (start.substr(last, header) == segment_header(request, length - last - header))
+      return Split{last + header, *head_bytes};
   }
   return {};
 }
@@ -68,8 +72,24 @@ SplitMessage encode_request(pb::Request request) {
 }
 
 std::optional<uint64_t> parse_request(Bytes message, pb::Request& request) {
-  if (const auto bytes = parse_split(message, request)) return bytes;
-  return parse_bounded(message, request);
+  const std::optional<Split> split = find_split(message, message.size(), request);
+  if (!split) return parse_bounded(message, request);
+  message.erase(0, split->offset);
+  *segment_in(request) = std::move(message);
+  return split->head_bytes + segment_in(request)->size();
+}
+
+std::optional<size_t> find_carried_segment(ByteView start, size_t length) {
+  pb::Request request;
+  const std::optional<Split> split = find_split(start, length, request);
+  if (!split || !request.has_relay() || !request.has_put_segment() ||
+      length - split->offset > kMaxSegmentBytes)
+    return {};
+  return split->offset;
+}
+
+std::optional<uint64_t> parse_head(ByteView head, pb::Request& request) {
+  return parse_bounded(head.substr(0, start_of_last_field(head)), request);
 }
 
 }  // namespace tierswap

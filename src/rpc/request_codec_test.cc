@@ -67,5 +67,24 @@ TEST(RequestCodec, ItAgreesWithAnOrdinaryParserOnDamagedMessages) {
     EXPECT_TRUE(parsed_by(parse_request, message) == parsed_by(parse_bounded, message));
 }
 
+TEST(RequestCodec, ASegmentIsFoundOnlyWhereAnOrdinaryParserHasIt) {
+  pb::Request carried = request_with(kLong);
+  const Bytes relayed = joined(carried);
+  EXPECT_FALSE(find_carried_segment(relayed, relayed.size()));
+  carried.mutable_relay()->set_other(1);
+  const Bytes whole = joined(carried);
+  EXPECT_EQ(find_carried_segment(whole.substr(0, kKiB), whole.size()), whole.size() - kLong);
+  for (size_t bit = 0; bit < 8 * (whole.size() - kLong); ++bit) {
+    Bytes message = whole;
+    message[bit / 8] = static_cast<char>(message[bit / 8] ^ 1 << bit % 8);
+    const auto offset = find_carried_segment(message.substr(0, kKiB), message.size());
+    if (!offset) continue;
+    pb::Request request;
+    ASSERT_TRUE(parse_head(message.substr(0, *offset), request));
+    request.mutable_put_segment()->set_data(message.substr(*offset));
+    EXPECT_TRUE(request.SerializeAsString() == parsed_by(parse_bounded, message)) << bit;
+  }
+}
+
 }  // namespace
 }  // namespace tierswap

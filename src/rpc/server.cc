@@ -24,8 +24,10 @@ pb::Reply error_reply(const Error& error) {
 }
 
 Server::Server(Loop& loop, Network& network, Handler handler)
-    : Server(loop, network, [handler = std::move(handler)](Loop&, OnLoop on_loop) -> Handler {
-        return [&handler, on_loop = std::move(on_loop)](std::string caller, pb::Request request) {
+    : Server(loop, network, [handler = std::move(handler)](Loop&, OnLoop on_loop) -> ThreadHandler {
+        return [&handler, on_loop = std::move(on_loop)](std::string caller, pb::Request request,
+                                                        const SharedBytes& segment) {
+          if (!segment.empty()) request.mutable_put_segment()->set_data(Bytes(segment));
           return on_loop(call_later(handler, std::move(caller), std::move(request)));
         };
       }) {}

@@ -29,11 +29,14 @@ class Server {
  public:
   // `caller` is the name in the caller's certificate.
   using Handler = std::function<Task<pb::Reply>(std::string caller, pb::Request request)>;
+  // If `segment` is not empty, it is the data of a carried put, and the request lacks that.
+  using ThreadHandler =
+      std::function<Task<pb::Reply>(std::string caller, pb::Request request, SharedBytes segment)>;
   // Runs a task on the server's loop, for a handler on another thread. They start in order.
   using OnLoop = std::function<Task<pb::Reply>(Task<pb::Reply>)>;
   // Called on each thread that has connections, with that thread's loop. The handler runs there,
   // and is destroyed there before the server's destructor returns.
-  using MakeHandler = std::function<Handler(Loop& thread, OnLoop on_loop)>;
+  using MakeHandler = std::function<ThreadHandler(Loop& thread, OnLoop on_loop)>;
 
   Server(Loop& loop, Network& network, Handler handler);  // Which runs on the loop.
   Server(Loop& loop, Network& network, MakeHandler make_handler);

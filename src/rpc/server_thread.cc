@@ -55,9 +55,12 @@ void Server::Thread::add(uint64_t session_id, Caller& caller, Connection& connec
     scope_.spawn(sweep_loop());
   }
   sessions_.emplace(session_id, Session{caller, connection});
-  connection.start({.on_message = [=, this](Bytes bytes) { receive(session_id, std::move(bytes)); },
-                    .on_close = [=, this] { close(session_id); },
-                    .on_progress = [=, this] { acknowledge_progress(session_id); }});
+  connection.start(
+      {.on_message = [=, this](Bytes bytes) { receive(session_id, std::move(bytes), {}); },
+       .on_close = [=, this] { close(session_id); },
+       .on_progress = [=, this] { acknowledge_progress(session_id); },
+       .find_tail = find_carried_segment,
+       .on_split_message = std::bind_front(&Thread::receive, this, session_id)});
 }
 
 // On a slow link the caller's ping waits behind a long request, so this answers it in advance.
@@ -70,11 +73,12 @@ void Server::Thread::acknowledge_progress(uint64_t session_id) {
   send(session_id, kProgressReplyId, std::move(reply));
 }
 
-void Server::Thread::receive(uint64_t session_id, Bytes message) {
+void Server::Thread::receive(uint64_t session_id, Bytes message, SharedBytes segment) {
   const auto found = sessions_.find(session_id);
   if (found == sessions_.end()) return;
   pb::Request request;
-  const std::optional<uint64_t> parsed_bytes = parse_request(std::move(message), request);
+  const std::optional<uint64_t> parsed_bytes =
+      segment.empty() ? parse_request(std::move(message), request) : parse_head(message, request);
   if (!parsed_bytes) return close(session_id);
   Session& session = found->second;
   session.heard = true;
@@ -89,8 +93,8 @@ void Server::Thread::receive(uint64_t session_id, Bytes message) {
     return send(session_id, request.id(),
                 error_reply({Code::invalid, "the request is too large; send it in parts"}));
   }
-  const uint64_t bytes = *parsed_bytes + request.read_segment().length();
-  scope_.spawn(serve(session_id, std::move(request), bytes));
+  const uint64_t bytes = *parsed_bytes + segment.size() + request.read_segment().length();
+  scope_.spawn(serve(session_id, std::move(request), std::move(segment), bytes));
 }
 
 // A busy loop must not pass for a dead node, but one that hangs must.
@@ -101,7 +105,8 @@ Task<> Server::Thread::answer_ping(uint64_t session_id, uint64_t id) {
   send(session_id, id, {});
 }
 
-Task<> Server::Thread::serve(uint64_t session_id, pb::Request request, uint64_t bytes) {
+Task<> Server::Thread::serve(uint64_t session_id, pb::Request request, SharedBytes segment,
+                             uint64_t bytes) {
   const Session& session = sessions_.at(session_id);
   Caller& caller = session.caller;
   const uint64_t id = request.id();
@@ -112,7 +117,7 @@ Task<> Server::Thread::serve(uint64_t session_id, pb::Request request, uint64_t 
   if (are_too_many || are_too_large) {
     reply = error_reply({Code::unreachable, "too many requests in progress; send fewer"});
   } else {
-    reply = co_await handler_(session.connection.peer(), std::move(request));
+    reply = co_await handler_(session.connection.peer(), std::move(request), std::move(segment));
     if (asks_status) reply.set_release(kRelease);
   }
   --caller.requests;

@@ -32,9 +32,9 @@ class Server::Thread {
   Task<> probe_servers_loop();
 
   void acknowledge_progress(uint64_t session_id);
-  void receive(uint64_t session_id, Bytes message);
+  void receive(uint64_t session_id, Bytes message, SharedBytes segment);
   Task<> answer_ping(uint64_t session_id, uint64_t id);
-  Task<> serve(uint64_t session_id, pb::Request request, uint64_t bytes);
+  Task<> serve(uint64_t session_id, pb::Request request, SharedBytes segment, uint64_t bytes);
   void send(uint64_t session_id, uint64_t id, pb::Reply reply);
   void close(uint64_t session_id);
   Task<> sweep_loop();
@@ -42,7 +42,7 @@ class Server::Thread {
   Server& server_;
   Loop& loop_;
   std::map<uint64_t, Session> sessions_;
-  Handler handler_;
+  ThreadHandler handler_;
 
   // A probe brings the server's is_passing_on() to this thread, and shows that its loop still runs.
   Time next_probe_;

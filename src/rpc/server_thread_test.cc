@@ -21,10 +21,13 @@ Task<pb::Reply> reply_with(std::string data) {
   co_return reply;
 }
 
-Server::Handler reads_stay_on_the_thread(Loop& /*thread*/, const Server::OnLoop& on_loop) {
-  return [on_loop](const std::string& caller, const pb::Request& request) {
-    return request.has_read_segment() ? reply_with(caller) : on_loop(reply_with("loop"));
-  };
+Server::ThreadHandler reads_stay_on_the_thread(Loop& /*thread*/, const Server::OnLoop& on_loop) {
+  return
+      [on_loop](const std::string& caller, const pb::Request& request, const SharedBytes& segment) {
+        if (request.has_put_segment())
+          return reply_with(segment.empty() ? "in the request" : Bytes(segment));
+        return request.has_read_segment() ? reply_with(caller) : on_loop(reply_with("loop"));
+      };
 }
 
 struct TlsServerThreads : testing::TestWithParam<Traffic> {
@@ -95,6 +98,20 @@ TEST_P(TlsServerThreads, MayBeDestroyedWithCallsOpen) {
   ASSERT_TRUE(outcome(callers_loop.run(peer.call(read, 60s))));
   server.reset();
   EXPECT_TRUE(failed_with(outcome(with_the_loop_running(std::move(granted))), Code::unreachable));
+}
+
+TEST_P(TlsServerThreads, ReceiveCarriedSegmentsApartBetweenOtherRequests) {
+  std::vector<std::pair<Bytes, Future<pb::Reply>>> calls;
+  for (const uint64_t bytes : {kKiB, 64 * kKiB, 2 * kMiB + 1, 4 * kMiB, 4 * kMiB + 1}) {
+    pb::Request put;
+    put.mutable_relay();
+    put.mutable_put_segment()->set_data(random_bytes(bytes));
+    const bool is_apart = bytes > kKiB && bytes <= kMaxSegmentBytes;
+    calls.emplace_back(is_apart ? put.put_segment().data() : "in the request", peer.call(put, 60s));
+    calls.emplace_back("host/0", peer.call(read, 60s));
+  }
+  for (auto& [expected, call] : calls)
+    EXPECT_TRUE(with_the_loop_running(std::move(call)).data() == expected) << expected.size();
 }
 
 }  // namespace

@@ -25,7 +25,8 @@ Task<> PermitRequester::await_turn() {
     co_await changed_.wait();
 }
 
-Task<std::optional<Permit>> PermitRequester::request(Link primary, std::vector<Link> partners, uint64_t bytes) {
+Task<std::optional<Permit>> PermitRequester::request(Link primary, std::vector<Link> partners,
+                                                     uint64_t bytes) {
   const Time start = loop_.now();
   pb::Request request;
   pb::PermitRequest& wanted = *request.mutable_upload_permit();

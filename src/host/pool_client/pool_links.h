@@ -95,7 +95,8 @@ class PoolLinks {
   Task<bool> ask_for_members(Link link);
   Task<> ping_loop(Link link);
   Task<std::vector<pb::Reply>> introduce(std::array<Link, 2> pair, Duration timeout);
-  Task<pb::Reply> carry(std::array<Link, 2> pair, PairVersions versions, pb::Request request, Duration timeout);
+  Task<pb::Reply> carry(std::array<Link, 2> pair, PairVersions versions, pb::Request request,
+                        Duration timeout);
 
   Machine machine_;
   Index& index_;

@@ -239,8 +239,8 @@ Task<Result<>> Uploader::put(Route route, Segment& segment, pb::PutSegment conte
     if (link->uploads++ == 0) link->awaited_since = start;
   }
   primary->upload_bytes += 2 * space;
-  const pb::Reply reply =
-      co_await put_on_pair(loop_, links_, permits_, permit, std::move(request), tuning::kPoolWriteTimeout);
+  const pb::Reply reply = co_await put_on_pair(loop_, links_, permits_, permit, std::move(request),
+                                               tuning::kPoolWriteTimeout);
   const Result<> stored = outcome(reply);
   if (stored) hedge_delay_.note_answer(loop_.now() - start);
   primary->upload_bytes -= 2 * space;
@@ -248,7 +248,8 @@ Task<Result<>> Uploader::put(Route route, Segment& segment, pb::PutSegment conte
     --link->uploads;
     if (stored) link->awaited_since = loop_.now();
   }
-  // Only the primary answers a relayed put, so the partner's figure is an estimate until it next does.
+  // Only the primary answers a relayed put, so the partner's figure is an estimate until it next
+  // does.
   if (pb::Credit& credit = partner->credit; stored && !reply.has_relay()) {
     credit.set_used_bytes(credit.used_bytes() + space);
     const auto less_space = [space](uint64_t room) { return room - std::min(space, room); };

@@ -121,9 +121,12 @@ class TlsConnection::State : public std::enable_shared_from_this<State> {
   bool take_records() {
     std::array<char, kRecordBytes> record;  // NOLINT(*-member-init)
     int size = 0;
-    for (ERR_clear_error();
-         (size = SSL_read(stream_.session(), record.data(), record.size())) > 0;) {
-      if (!receive(ByteView(record.data(), size))) return false;
+    for (ERR_clear_error();;) {
+      const bool is_in_tail = !rest_of_tail_.empty();
+      const std::span<char> into = is_in_tail ? rest_of_tail_ : record;
+      size = SSL_read(stream_.session(), into.data(), static_cast<int>(into.size()));
+      if (size <= 0) break;
+      if (!(is_in_tail ? receive_tail(size) : receive(ByteView(record.data(), size)))) return false;
     }
     if (SSL_get_error(stream_.session(), size) == SSL_ERROR_WANT_READ) return true;
     // In TLS 1.3, a client's handshake has ended before the server looks at its certificate.
@@ -158,11 +161,33 @@ class TlsConnection::State : public std::enable_shared_from_this<State> {
       Length length;
       std::memcpy(length.data(), header_.data(), sizeof length);
       if (length.value() > kMaxMessageBytes) return false;
-      if (!fill(message_, length.value(), bytes)) return true;
+      const size_t earlier_bytes = message_.size();
+      if (!fill(message_, length.value(), bytes)) {
+        const size_t earns_buffer = divide_up(length.value(), tuning::kReceiveBufferGrowthFactor);
+        if (earlier_bytes < earns_buffer && message_.size() >= earns_buffer) split(length.value());
+        return true;
+      }
       header_.clear();
       callbacks_.on_message(std::exchange(message_, {}));
     }
     return false;
+  }
+
+  void split(size_t length) {
+    const auto offset =
+        callbacks_.find_tail ? callbacks_.find_tail(message_, length) : std::nullopt;
+    if (!offset) return;
+    tail_ = SharedBytes::aligned(length - *offset);
+    rest_of_tail_ = tail_.span().subspan(message_.copy(tail_.span().data(), length, *offset));
+    message_.resize(*offset);
+  }
+
+  bool receive_tail(size_t bytes) {
+    rest_of_tail_ = rest_of_tail_.subspan(bytes);
+    if (abandoned_ || !rest_of_tail_.empty()) return !abandoned_;
+    header_.clear();
+    callbacks_.on_split_message(std::exchange(message_, {}), std::exchange(tail_, {}));
+    return !abandoned_;
   }
 
   static bool fill(Bytes& part, size_t size, ByteView& bytes) {
@@ -184,7 +209,9 @@ class TlsConnection::State : public std::enable_shared_from_this<State> {
   bool awaits_resume_ = false;  // No read is in progress.
 
   Bytes header_;
-  Bytes message_;
+  Bytes message_;  // Only its head, while there is a tail.
+  SharedBytes tail_;
+  std::span<char> rest_of_tail_;
   std::chrono::steady_clock::time_point told_of_progress_at_;
 
   std::deque<Bytes> unsent_;

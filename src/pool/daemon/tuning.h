@@ -8,7 +8,7 @@ namespace tierswap::tuning {
 // The daemon's nice value. It is the highest priority, because where a pool node shares a machine
 // with hosts, they all wait for it.
 constexpr int kPoolNodeNice = -20;
-// The six that then serve reads are about a third busy with 50 hosts.
-constexpr size_t kMaxDefaultIoThreads = 13;
+// Thirteen of them then receive segments, each over 1 GB a second (journal/2722).
+constexpr size_t kMaxDefaultIoThreads = 25;
 
 }  // namespace tierswap::tuning

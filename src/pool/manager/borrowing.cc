@@ -6,11 +6,11 @@
 
 namespace tierswap {
 
-bool Borrowing::is_needed_for(const pb::Request& request) const {
+bool Borrowing::is_needed_for(const pb::Request& request, uint64_t segment_bytes) const {
   const pb::PutSegment& put = request.put_segment();
   if (!put.last_resort() || put.frees_space()) return false;
   const OwnerId owner{request.owner()};
-  const uint64_t space = store_.space_for(put.data().size());
+  const uint64_t space = store_.space_for(segment_bytes);
   return space > grants_.room_for(owner, Purpose::new_data) &&
          space <= grants_.room_for(owner, Purpose::reserved);
 }

@@ -21,7 +21,7 @@ class Borrowing {
       : state_(state), store_(store), grants_(grants), peers_(peers) {}
 
   // Whether the request is a put that fits only into other hosts' reservations.
-  bool is_needed_for(const pb::Request& request) const;
+  bool is_needed_for(const pb::Request& request, uint64_t segment_bytes) const;
   // Unless this refuses, the caller adds the segment before it waits.
   Task<Result<>> check(OwnerId owner, uint64_t segment_bytes);
   pb::HostUsage usage_of(OwnerId owner) const;  // This node's answer to a peer that checks.

@@ -31,9 +31,9 @@ Task<pb::Reply> answer_while_starting(const PoolState& state, SegmentStore& stor
 class OwnerDispatcher {
  public:
   OwnerDispatcher(Journal& journal, const PoolState& state, SegmentStore& store, Fences& fences,
-                  Grants& grants, const Membership& membership, Peers& peers, ReplicaTracker& replicas,
-                  Scrub& scrub, Packer& packer, SegmentForwarder& segment_forwarder,
-                  HostRelay& relay, LedgerStore& ledgers)
+                  Grants& grants, const Membership& membership, Peers& peers,
+                  ReplicaTracker& replicas, Scrub& scrub, Packer& packer,
+                  SegmentForwarder& segment_forwarder, HostRelay& relay, LedgerStore& ledgers)
       : journal_(journal),
         state_(state),
         store_(store),

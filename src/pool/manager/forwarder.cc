@@ -146,7 +146,7 @@ Result<> SegmentForwarder::add(OwnerId owner, const pb::PutSegment& put, Prechec
   // A copy may have waited for a scrub since the dispatcher's check.
   if (state_.is_retired(owner)) return fail(Code::invalid, host_name(owner) + " has been retired");
   const SegmentKey key{owner, decode(put.name())};
-  const uint64_t space = store_.space_for(put.data().size() - Omissions::of(put).bytes());
+  const uint64_t space = store_.space_for(checked.bytes - Omissions::of(put).bytes());
   const Purpose purpose = purpose_of(put, is_copy);
   Result<> added = check_not_leaving(membership_);
   if (added && !is_copy && purpose != Purpose::compaction)
@@ -155,7 +155,8 @@ Result<> SegmentForwarder::add(OwnerId owner, const pb::PutSegment& put, Prechec
   const StoredSegment* former = store_.find(key);
   const uint64_t freed = former ? store_.space_for(former->stored_bytes()) : 0;
   if (added && space > freed) added = grants_.admit(owner, space - freed, purpose);
-  if (added) added = store_.add(owner, put, std::move(checked.blocks), !is_copy, completion);
+  if (added)
+    added = store_.add(owner, put, checked.bytes, std::move(checked.blocks), !is_copy, completion);
   if (added) replicas_.add(key, space, partner);
   if (purpose == Purpose::repair && failed_with(added, Code::no_space)) {
     packer_.note_refused_repair(space);

@@ -58,8 +58,8 @@ struct Manager {
         borrowing(state, store, grants, peers),
         permits(loop, [this] { return peers.reachable(); }),
         host_relay(store, membership, peers, replicas, segment_forwarder),
-        owner_dispatcher(journal, state, store, fences, grants, membership, peers, replicas, scrub, packer,
-                         segment_forwarder, host_relay, ledgers),
+        owner_dispatcher(journal, state, store, fences, grants, membership, peers, replicas, scrub,
+                         packer, segment_forwarder, host_relay, ledgers),
         peer_dispatcher(state, store, fences, membership, peers, ledgers, ledger_repair, catch_up,
                         scrub, reporter, segment_forwarder, borrowing),
         corruptions(loop, kRecentWindow, [this] { return scrub.ever_damaged(); }) {}
@@ -242,7 +242,7 @@ class PoolNode::ConnectionHandler {
         prechecker_(thread, parts_.machine.signer, parts_.block_bytes),
         log_writer_(node.parts_->record_log, thread) {}
 
-  Task<pb::Reply> answer(std::string caller, pb::Request request) {
+  Task<pb::Reply> answer(std::string caller, pb::Request request, SharedBytes segment) {
     if (request.has_read_segment() && !request.has_relay() && parts_.serves_reads_off_loop &&
         caller == host_name(OwnerId{request.owner()})) {
       if (auto reply = co_await reader_.try_read(request)) co_return std::move(*reply);
@@ -250,7 +250,7 @@ class PoolNode::ConnectionHandler {
     if (request.has_record_ledger() && caller == host_name(OwnerId{request.owner()})) {
       if (auto reply = co_await log_writer_.try_record(request)) co_return std::move(*reply);
     }
-    Precheck checked = co_await prechecker_.check(caller, request);
+    Precheck checked = co_await prechecker_.check(caller, request, std::move(segment));
     co_return co_await on_loop_(
         node_.answer(std::move(caller), std::move(request), std::move(checked)));
   }
@@ -278,7 +278,7 @@ Task<Result<>> PoolNode::start() {
   // It answers during the replay, which can take long, or `pool rm` would take it for dead.
   server = std::make_unique<Server>(
       machine.loop, machine.network,
-      [this](Loop& thread, Server::OnLoop on_loop) -> Server::Handler {
+      [this](Loop& thread, Server::OnLoop on_loop) -> Server::ThreadHandler {
         return std::bind_front(&ConnectionHandler::answer, std::make_shared<ConnectionHandler>(
                                                                *this, thread, std::move(on_loop)));
       });
@@ -325,7 +325,7 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request, Preche
       permits.take_back(OwnerId{request.owner()}, PoolNodeId{request.return_permit()});
       co_return {};
     }
-    in_window.emplace(co_await permits.use(request));
+    in_window.emplace(co_await permits.use(request, checked.bytes));
   }
   // Many of these in one commit would outgrow the log, however little of them is kept. They wait
   // before any check, as if they had arrived later.
@@ -333,11 +333,10 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request, Preche
          parts_->journal.next_commit_is_full())
     co_await parts_->journal.durable();
   // So does a put that would take others' room.
-  if (parts_->has_started && parts_->manager->borrowing.is_needed_for(request)) {
+  if (parts_->has_started && parts_->manager->borrowing.is_needed_for(request, checked.bytes)) {
     const OwnerId owner{request.owner()};
     if (caller == host_name(owner) || node_named(caller)) {
-      const Result<> within =
-          co_await parts_->manager->borrowing.check(owner, request.put_segment().data().size());
+      const Result<> within = co_await parts_->manager->borrowing.check(owner, checked.bytes);
       if (!within) co_return error_reply(within.error());
     }
   }

@@ -46,15 +46,16 @@ Result<> check_releases(Signer& signer, OwnerId owner, const pb::ReleaseSlots& r
   return {};
 }
 
-Result<> check_segment(Signer& signer, OwnerId owner, const pb::PutSegment& put, bool is_copy) {
-  if (put.data().empty() || put.data().size() > kMaxSegmentBytes)
+Result<> check_segment(Signer& signer, OwnerId owner, const pb::PutSegment& put, ByteView data,
+                       bool is_copy) {
+  if (data.empty() || data.size() > kMaxSegmentBytes)
     return fail(Code::invalid, "a segment is empty or too large");
   if (!is_copy && put.has_generation())
     return fail(Code::invalid, "a new segment has no generation");
   if (!is_copy && put.has_release()) return fail(Code::invalid, "a new segment has no release");
   if (!is_packed_as_released(signer, owner, put))
     return fail(Code::invalid, "the copy omits more than " + host_name(owner) + " has released");
-  if (checksum(put.data()) != put.checksum())
+  if (checksum(data) != put.checksum())
     return fail(Code::corrupt, "the segment was damaged on its way");
   return check_generation(signer, owner, put);
 }
@@ -67,7 +68,7 @@ Result<Digest> check_refill(Signer& signer, OwnerId owner, const pb::RefillSegme
 }
 
 Precheck precheck(Signer& signer, uint64_t block_bytes, const pb::Request& request,
-                  bool is_from_peer) {
+                  bool is_from_peer, const SharedBytes& segment = {}) {
   const OwnerId owner{request.owner()};
   Precheck checked;
   if (is_from_peer && is_relayed(request)) {
@@ -78,16 +79,21 @@ Precheck precheck(Signer& signer, uint64_t block_bytes, const pb::Request& reque
   if (request.has_refill_segment()) {
     const Result<Digest> summary = check_refill(signer, owner, request.refill_segment());
     checked.contents = summary ? Result<>() : fail(summary);
+    checked.bytes = request.refill_segment().data().size();
     checked.summary = summary.value_or(Digest{});
   } else if (request.has_release_slots()) {
     checked.contents = check_releases(signer, owner, request.release_slots());
   } else if (const bool is_copy = request.has_copy_segment();
              is_copy || request.has_put_segment()) {
     const pb::PutSegment& put = is_copy ? request.copy_segment() : request.put_segment();
-    checked.contents = check_segment(signer, owner, put, is_copy);
+    const ByteView data = segment.empty() ? ByteView(put.data()) : segment;
+    checked.bytes = data.size();
+    checked.contents = check_segment(signer, owner, put, data, is_copy);
     if (block_bytes == 0) checked.contents = fail(Code::unreachable, "this node is starting");
-    if (checked.contents)
-      checked.blocks = cut_into_blocks(put.data(), block_bytes, Omissions::of(put));
+    if (checked.contents) {
+      checked.blocks = segment.empty() ? cut_into_blocks(data, block_bytes, Omissions::of(put))
+                                       : cut_in_place(segment, block_bytes);
+    }
   }
   return checked;
 }
@@ -98,8 +104,14 @@ bool is_relayed(const pb::Request& request) {
   return request.has_put_segment() || request.has_refill_segment();
 }
 
-Task<Precheck> Prechecker::check(const std::string& caller, pb::Request& request) {
-  if (!node_named(caller)) co_return precheck(signer_, block_bytes_, request, false);
+Task<Precheck> Prechecker::check(const std::string& caller, pb::Request& request,
+                                 SharedBytes segment) {
+  if (!node_named(caller)) {
+    Precheck checked = precheck(signer_, block_bytes_, request, false, segment);
+    if (request.has_relay() && request.has_put_segment())
+      Bytes().swap(*request.mutable_put_segment()->mutable_data());
+    co_return checked;
+  }
   std::deque<Promise<>>& turns = turns_[caller];
   const bool is_long = request.ByteSizeLong() >= tuning::kMinOffloadedPutBytes;
   if (!is_long && turns.empty()) co_return precheck(signer_, block_bytes_, request, true);

@@ -19,6 +19,7 @@ struct Precheck {
 
   // Of a segment, a refill or releases: whether they are what they claim to be.
   Result<> contents = fail(Code::invalid, "not checked");
+  uint64_t bytes = 0;            // Of the data of a segment or a refill.
   std::vector<NewBlock> blocks;  // Of a segment.
   Digest summary{};              // That a refill must give.
 };
@@ -37,7 +38,10 @@ class Prechecker {
   // Half of a node's intake comes over the few connections of its peers, and has to be hashed. So
   // workers check those puts, several at a time. A caller's checks still end in the order in which
   // they began. The request must be left alone until then.
-  Task<Precheck> check(const std::string& caller, pb::Request& request);
+  //
+  // For `segment`, see Server::ThreadHandler. A put that a host carries goes no further, so after
+  // this only its blocks have its data.
+  Task<Precheck> check(const std::string& caller, pb::Request& request, SharedBytes segment = {});
 
  private:
   Loop& loop_;

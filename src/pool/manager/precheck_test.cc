@@ -40,5 +40,34 @@ TEST(Prechecking, KeepsTheOrderOfAPeersRequests) {
   EXPECT_TRUE(std::ranges::is_sorted(ended));
 }
 
+TEST(Prechecking, CutsASegmentThatHasArrivedApartLikeAnyOtherButInPlace) {
+  TestPool pool(0);
+  TestOwner owner(pool);
+  const std::atomic<uint64_t> block_bytes = 16 * kKiB;
+  Prechecker checker(owner.computer.process, owner.computer.signer, block_bytes);
+  const std::string caller = "host/0";
+  for (const uint64_t bytes : {64 * kKiB, 68 * kKiB, 64 * kKiB + 1}) {
+    const Bytes data = TestOwner::contents(1, bytes);
+    const SharedBytes segment = SharedBytes::aligned(bytes);
+    std::ranges::copy(data, segment.span().begin());
+    pb::Request request;
+    request.mutable_relay();
+    request.mutable_put_segment()->set_checksum(checksum(data));
+    const Precheck checked = pool.world.run(checker.check(caller, request, segment));
+    const std::vector<NewBlock> copied = cut_into_blocks(data, block_bytes);
+    EXPECT_EQ(checked.bytes, bytes);
+    ASSERT_EQ(checked.blocks.size(), copied.size());
+    EXPECT_EQ(checked.blocks[0].padded.span().data(), segment.span().data());
+    for (size_t i = 0; i < copied.size(); ++i) {
+      EXPECT_EQ(checked.blocks[i].checksum, copied[i].checksum);
+      EXPECT_EQ(checked.blocks[i].padded_checksum, copied[i].padded_checksum);
+      EXPECT_TRUE(ByteView(checked.blocks[i].padded) == ByteView(copied[i].padded));
+    }
+    segment.span().back() ^= 1;
+    EXPECT_TRUE(failed_with(pool.world.run(checker.check(caller, request, segment)).contents,
+                            Code::corrupt));
+  }
+}
+
 }  // namespace
 }  // namespace tierswap

@@ -59,7 +59,7 @@ class Peers {
 
   std::vector<PoolNodeId> all() const;
   std::optional<InventoryVersion> version_of(PoolNodeId node) const;  // Only while it is reachable.
-  pb::InventoryVersion last_stated_version(PoolNodeId node) const;  // Whole, or empty.
+  pb::InventoryVersion last_stated_version(PoolNodeId node) const;    // Whole, or empty.
   std::vector<PoolNodeId> reachable() const;
   std::set<PoolNodeId> present() const;                // Reachable or in doubt.
   Time last_return() const { return last_return_; }    // When a node last ceased to be absent.
@@ -111,7 +111,7 @@ class Peers {
     Time alive_at() const { return std::max(heard_at, peer.last_progress()); }
 
     InventoryVersion version;
-    pb::InventoryVersion stated;  // The same, with its incarnation and boot.
+    pb::InventoryVersion stated;      // The same, with its incarnation and boot.
     uint64_t version_connection = 0;  // On a later connection, the node may have restarted.
     Time heard_at;
     Duration forgiven{};  // Its silence in earlier runs, beyond what `heard_at` counts.

@@ -41,21 +41,18 @@ Task<pb::Reply> UploadPermits::answer(pb::Request request) {
   co_return reply;
 }
 
-Task<Callback> UploadPermits::use(const pb::Request& request) {
-  const bool is_new = request.has_put_segment();
-  const PoolNodeId partner{is_new ? request.put_segment().partner()
-                                  : request.refill_segment().partner()};
-  const uint64_t bytes =
-      (is_new ? request.put_segment().data() : request.refill_segment().data()).size();
+Task<Callback> UploadPermits::use(const pb::Request& request, uint64_t bytes) {
+  if (!request.has_put_segment() && !request.has_refill_segment()) co_return [] {};
+  const PoolNodeId partner{request.has_put_segment() ? request.put_segment().partner()
+                                                     : request.refill_segment().partner()};
   if (bytes == 0 || std::ranges::count(partners_(), partner) == 0) co_return [] {};
 
   const OwnerId owner{request.owner()};
   Window& window = windows_[partner];
   while (window.relayed_bytes >= tuning::kMaxUploadWindowBytes) co_await put_ended_.wait();
   window.relayed_bytes += bytes;
-  auto permit = std::ranges::find_if(window.permits, [owner](const Permit& it) {
-    return it.owner == owner && !it.is_used;
-  });
+  auto permit = std::ranges::find_if(
+      window.permits, [owner](const Permit& it) { return it.owner == owner && !it.is_used; });
   const bool is_kept = request.relay().keeps_permit() && permit != window.permits.end();
   if (permit == window.permits.end()) permit = window.permits.emplace(permit);
   *permit = {owner, bytes, kNever, true};

@@ -34,9 +34,9 @@ class UploadPermits {
 
   // Returns on the owner's turn, or without a permit after about `kPermitWait`.
   Task<pb::Reply> answer(pb::Request request);
-  // For any request that has come from its owner. A put or a refill waits for room in its
-  // window, and takes that up until the result is called.
-  Task<Callback> use(const pb::Request& request);
+  // For any request that has come from its owner. A put or a refill of so many bytes waits for room
+  // in its window, and takes that up until the result is called.
+  Task<Callback> use(const pb::Request& request, uint64_t bytes);
   void take_back(OwnerId owner, PoolNodeId partner);
 
  private:

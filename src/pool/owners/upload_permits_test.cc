@@ -22,9 +22,8 @@ struct Permits : testing::Test {
     pb::Request request;
     request.set_owner(host);
     request.mutable_put_segment()->set_partner(partner);
-    request.mutable_put_segment()->set_data(Bytes(kMiB, 'x'));
     granted.erase(host);
-    return world.run(permits.use(request));
+    return world.run(permits.use(request, kMiB));
   }
 
   using Partners = std::map<uint32_t, uint32_t>;  // By host.

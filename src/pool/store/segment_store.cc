@@ -24,9 +24,9 @@ bool is_block_of_some_node(const pb::Hole& hole, uint64_t segment_bytes) {
 
 // The journal writes whole blocks.
 NewBlock new_block(ByteView data) {
-  NewBlock block;
-  block.padded.reserve(round_up(data.size(), kBlockSize));
-  block.padded.append(data).resize(round_up(data.size(), kBlockSize));
+  NewBlock block{.padded = SharedBytes::aligned(round_up(data.size(), kBlockSize))};
+  const std::span<char> padded = block.padded.span();
+  std::ranges::fill(padded.subspan(data.copy(padded.data(), data.size())), '\0');
   block.padded_checksum = checksum(block.padded);
   block.checksum = block.padded.size() == data.size() ? static_cast<uint32_t>(block.padded_checksum)
                                                       : block_checksum(data);
@@ -47,6 +47,20 @@ std::vector<NewBlock> cut_into_blocks(ByteView segment, uint64_t block_bytes,
   }
   for (uint64_t offset = 0; offset < segment.size(); offset += block_bytes)
     blocks.push_back(new_block(segment.substr(offset, block_bytes)));
+  return blocks;
+}
+
+std::vector<NewBlock> cut_in_place(const SharedBytes& segment, uint64_t block_bytes) {
+  std::vector<NewBlock> blocks;
+  for (uint64_t offset = 0; offset < segment.size(); offset += block_bytes) {
+    SharedBytes block = segment.slice(offset, std::min(block_bytes, segment.size() - offset));
+    if (block.size() % kBlockSize != 0) {
+      blocks.push_back(new_block(block));
+    } else {
+      const uint64_t sum = checksum(block);
+      blocks.push_back({static_cast<uint32_t>(sum), std::move(block), sum});
+    }
+  }
   return blocks;
 }
 
@@ -99,10 +113,10 @@ Task<> SegmentStore::claim_extents() {
   state_.on_add(std::bind_front(&SegmentStore::note_changed, this));
 }
 
-Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, std::vector<NewBlock> blocks,
-                           bool original, const Completion& completion) {
+Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, uint64_t bytes,
+                           std::vector<NewBlock> blocks, bool original,
+                           const Completion& completion) {
   const SegmentKey key{owner, decode(put.name())};
-  const ByteView data = put.data();
   const StoredSegment* former = find(key);
   const Serial generation = decode(put.generation());
   const bool replaces = former && !changing_.contains(key) &&
@@ -113,12 +127,12 @@ Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, std::vector
   }
   const uint64_t block_bytes = journal_.extent_bytes();
   const Omissions omitted = Omissions::of(put);
-  if (divide_up(data.size() - omitted.bytes(), block_bytes) > journal_.free_extents()) {
+  if (divide_up(bytes - omitted.bytes(), block_bytes) > journal_.free_extents()) {
     return fail(Code::no_space, "the pool node's disk is full; add a pool node");
   }
   if (!has_possible_holes(put))
     return fail(Code::invalid, "a hole is not one block, or does not follow the one before it");
-  StoredSegment segment{.bytes = static_cast<uint32_t>(data.size()),
+  StoredSegment segment{.bytes = static_cast<uint32_t>(bytes),
                         .slots = put.slots(),
                         .original = original,
                         .had_holes = !put.holes().empty(),
@@ -135,14 +149,14 @@ Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, std::vector
     }
   }
   if (replaces) drop(key);
-  for (uint64_t offset = 0; offset < data.size(); offset += block_bytes) {
+  for (uint64_t offset = 0; offset < bytes; offset += block_bytes) {
     NewBlock& block = blocks.at(offset / block_bytes);
     // A hole of another size does not tell this block's right checksum. A wrong one keeps it bad.
     if (touches_a_hole(put, {offset, block_bytes})) block.checksum = ~block.checksum;
     segment.blocks.push_back(place(std::move(block)));
   }
   for (const pb::Hole& hole : put.holes()) {
-    if (is_block(hole, data.size()))
+    if (is_block(hole, bytes))
       segment.blocks[hole.offset() / block_bytes].checksum = hole.checksum();
   }
   journal_.append(pool_change::add_segment(key, segment));

@@ -25,12 +25,13 @@ bool touches_a_hole(const pb::PutSegment& copy, ByteRange range);
 // A block of a segment, as it goes to the disk.
 struct NewBlock {
   uint32_t checksum = 0;
-  Bytes padded;  // For its extent. Empty if it has none.
+  SharedBytes padded;  // For its extent. Empty if it has none.
   uint64_t padded_checksum = 0;
 };
-// Any thread may call this.
+// Any thread may call these. The second copies only what needs padding.
 std::vector<NewBlock> cut_into_blocks(ByteView segment, uint64_t block_bytes,
                                       const Omissions& omitted = {});
+std::vector<NewBlock> cut_in_place(const SharedBytes& segment, uint64_t block_bytes);
 
 // Present if a copy is known to have the records of the one that it replaces. It lists
 // that one's blocks which stay as variants, since they may yet be needed.
@@ -48,9 +49,9 @@ class SegmentStore {
 
   // `conflict`: it is here already, if only pending or being dropped. But a copy without holes
   // replaces one of a lower generation, in the same commit. With a completion, so does
-  // one with holes, or of the same generation.
-  Result<> add(OwnerId owner, const pb::PutSegment& put, std::vector<NewBlock> blocks,
-               bool original, const Completion& completion = {});
+  // one with holes, or of the same generation. A put without holes need not have its data.
+  Result<> add(OwnerId owner, const pb::PutSegment& put, uint64_t bytes,
+               std::vector<NewBlock> blocks, bool original, const Completion& completion = {});
   void drop(SegmentKey key);
   // The release must be signed by the segment's owner.
   void add_release(OwnerId owner, const pb::Release& release);

@@ -11,6 +11,10 @@ class FadingSum {
  public:
   explicit FadingSum(Duration time_constant) : time_constant_(time_constant) {}
 
+  void set_time_constant(Duration time_constant, Time now) {
+    add(0, now);
+    time_constant_ = time_constant;
+  }
   void add(uint64_t amount, Time now) {
     sum_ = get(now) + amount;
     as_of_ = now;

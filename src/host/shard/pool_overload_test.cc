@@ -143,6 +143,15 @@ TEST_F(OverloadedPool, KeepsNineTenthsOfItsBestAtTenTimesWhatItsDisksTake) {
   expect_fair_service(0.9);
 }
 
+// The nodes could take as much as ever, but an upload takes three times a usual window's time.
+TEST_F(OverloadedPool, KeepsNineTenthsOfItsBestWhenASyncTakes40Ms) {
+  limit_intake();
+  for (auto& it : pool.nodes) it.computer.disk.write_latency = 40ms;
+  flood(10);
+  world.run_for(10s);
+  expect_fair_service(0.9);
+}
+
 // In these, the three other nodes could do three quarters of the best.
 TEST_F(OverloadedPool, CarriesOnWhenANodeLosesPower) {
   limit_intake();

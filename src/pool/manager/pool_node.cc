@@ -56,7 +56,9 @@ struct Manager {
         segment_forwarder(loop, journal, state, store, fences, grants, membership, peers, replicas,
                           rebalancer, scrub, packer),
         borrowing(state, store, grants, peers),
-        permits(loop, [this] { return peers.reachable(); }),
+        permits(
+            loop, [this] { return peers.reachable(); },
+            [&journal] { return journal.last_seal_time(); }),
         host_relay(store, membership, peers, replicas, segment_forwarder),
         owner_dispatcher(journal, state, store, fences, grants, membership, peers, replicas, scrub,
                          packer, segment_forwarder, host_relay, ledgers),

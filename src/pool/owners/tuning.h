@@ -35,6 +35,10 @@ constexpr Duration kRetiredHostCheckInterval = 100ms;
 // Two nodes may have as much on its way to them as they have lately stored in this time, which is
 // therefore about how long a ping or a catalog waits behind uploads.
 constexpr Duration kUploadWindowTime = 50ms;
+// A window whose time is less than an upload takes on idle nodes would close. An upload waits for
+// the commit that is under way and then for its own, with two syncs each (journal/2724).
+constexpr int kSyncsPerUploadWindow = 5;
+constexpr Duration kMaxUploadWindowTime = 300ms;
 // A node's windows add up to at least this, so that slow syncs or a long round trip do not close
 // them. An empty window takes one upload of any size. With less, disks idle: see journal/2543.
 constexpr uint64_t kMinUploadWindowBytes = 1536 * kKiB;

@@ -75,6 +75,9 @@ void UploadPermits::take_back(OwnerId owner, PoolNodeId partner) {
 }
 
 void UploadPermits::close(Window& window, std::list<Permit>::iterator permit) {
+  const Duration syncs = tuning::kSyncsPerUploadWindow * sync_time_();
+  window.stored.set_time_constant(
+      std::clamp(syncs, tuning::kUploadWindowTime, tuning::kMaxUploadWindowTime), loop_.now());
   window.stored.add(permit->bytes, loop_.now());
   window.permits.erase(permit);
   grant_all_that_fit();

@@ -3,7 +3,8 @@
 // wait behind them. The manager owns it, on the node's loop.
 //
 // Each partner has a window of its own, so a slow one holds up only the uploads that go to it. A
-// window is what that pair has lately stored in `kUploadWindowTime`, within fixed bounds.
+// window is what that pair has lately stored in `kUploadWindowTime`, or in the time that an upload
+// must wait for syncs if that is longer, within fixed bounds.
 // The host that has lately uploaded least goes first.
 //
 // A permit counts until both nodes have answered its put. This node sees that if it relays the put,
@@ -28,9 +29,14 @@ namespace tierswap {
 
 class UploadPermits {
  public:
-  // `partners` returns the nodes that a put could be relayed to now.
-  UploadPermits(Loop& loop, std::function<std::vector<PoolNodeId>()> partners)
-      : loop_(loop), partners_(std::move(partners)), put_ended_(loop) {}
+  // `partners` returns the nodes that a put could be relayed to now, and `sync_time` how long
+  // this node's disk takes to sync next to nothing.
+  UploadPermits(Loop& loop, std::function<std::vector<PoolNodeId>()> partners,
+                std::function<Duration()> sync_time)
+      : loop_(loop),
+        partners_(std::move(partners)),
+        sync_time_(std::move(sync_time)),
+        put_ended_(loop) {}
 
   // Returns on the owner's turn, or without a permit after about `kPermitWait`.
   Task<pb::Reply> answer(pb::Request request);
@@ -67,6 +73,7 @@ class UploadPermits {
 
   Loop& loop_;
   std::function<std::vector<PoolNodeId>()> partners_;
+  std::function<Duration()> sync_time_;
   std::map<PoolNodeId, Window> windows_;
   std::list<Waiter*> waiters_;  // In the order of their turns.
   std::map<OwnerId, FadingSum> granted_;

@@ -18,8 +18,9 @@ struct Permits : testing::Test {
     const pb::Permit permit = (co_await permits.answer(request)).permit();
     if (permit.has_partner()) granted[host] = permit.partner();
   }
-  Callback begin_put(uint32_t host, uint32_t partner) {
+  Callback begin_put(uint32_t host, uint32_t partner, bool keeps_permit = false) {
     pb::Request request;
+    request.mutable_relay()->set_keeps_permit(keeps_permit);
     request.set_owner(host);
     request.mutable_put_segment()->set_partner(partner);
     granted.erase(host);
@@ -28,7 +29,8 @@ struct Permits : testing::Test {
 
   using Partners = std::map<uint32_t, uint32_t>;  // By host.
   sim::World world;
-  UploadPermits permits{world.loop, [] { return std::vector{PoolNodeId{1}, PoolNodeId{2}}; }};
+  UploadPermits permits{world.loop, [] { return std::vector{PoolNodeId{1}, PoolNodeId{2}}; },
+                        [] { return 1ms; }};
   Partners granted;
   Scope asking;
 };
@@ -59,6 +61,26 @@ TEST_F(Permits, TheHostThatHasUploadedLeastGoesFirstWhateverAnotherClaims) {
   end_put();
   world.run_for(10ms);
   EXPECT_EQ(granted, (Partners{{2, 1}}));
+}
+
+TEST_F(Permits, OneForAPutOnBothNodesCountsUntilItsHostReturnsIt) {
+  world.run(ask(0, {1}));
+  begin_put(0, 1, /*keeps_permit=*/true)();
+  permits.take_back(OwnerId{1}, PoolNodeId{1});
+  permits.take_back(OwnerId{0}, PoolNodeId{2});
+  world.run(ask(1, {1}));
+  EXPECT_FALSE(granted.contains(1));
+  permits.take_back(OwnerId{0}, PoolNodeId{1});
+  world.run(ask(1, {1}));
+  EXPECT_TRUE(granted.contains(1));
+}
+
+TEST_F(Permits, OneThatIsNotReturnedLapses) {
+  world.run(ask(0, {1}));
+  begin_put(0, 1, /*keeps_permit=*/true)();
+  world.run_for(tuning::kPermitLifetime);
+  world.run(ask(1, {1}));
+  EXPECT_TRUE(granted.contains(1));
 }
 
 }  // namespace

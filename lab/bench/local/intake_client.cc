@@ -76,8 +76,10 @@ Task<Result<IntakeClient::Stored>> IntakeClient::put() {
     permit = co_await permits_->request(nodes[0], {nodes.begin() + 1, nodes.end()}, data_.size());
   }
   put.set_partner(permit->nodes[1]->member.id());
+  const Time permitted = loop_.now();
   const pb::Reply reply =
       co_await put_on_pair(loop_, *links_, *permits_, *permit, std::move(request), kCallTimeout);
+  uploads_.record(loop_.now() - permitted);
   if (const Result<> stored = outcome(reply); !stored) co_return fail(stored);
   co_return Stored{name, permit->nodes};
 }

@@ -22,6 +22,8 @@ class IntakeClient {
   // has more than `live_bytes`.
   Result<uint64_t> send_until(Time end, uint64_t live_bytes);
 
+  const Histogram& uploads() const { return uploads_; }  // From their permits on.
+
   struct Probes {
     Histogram reads;
     Histogram grants;
@@ -58,6 +60,7 @@ class IntakeClient {
   uint64_t grants_ = 0;
   std::deque<Stored> live_;
   std::optional<Stored> probed_;
+  Histogram uploads_;
   Scope drops_;
 };
 

@@ -45,6 +45,7 @@ struct Usage {
         std::string name = "loop";
         if (task.filename() != std::to_string(node.pid)) std::ifstream(task / "comm") >> name;
         if (name == "tierswap") name = "other";  // Above all the disk's writer.
+        if (name.starts_with("iou-wrk")) name = "io_uring";
         int64_t used = 0;
         std::ifstream(task / "schedstat") >> used;
         threads[{name, task}] = Duration(used);
@@ -102,6 +103,8 @@ Result<std::string> measure(Clients& clients, const LocalCluster& cluster,
   Usage after(cluster);
   after.senders -= cpu_time_of_this_thread() - own_before;
   if (!loaded) return fail(loaded);
+  Histogram uploads;
+  for (uint32_t i = 0; i < options.senders; ++i) uploads += clients[i]->uploads();
   double bytes = 0;
   for (const Result<uint64_t>& one : sent) {
     if (!one) return fail(one);
@@ -111,6 +114,7 @@ Result<std::string> measure(Clients& clients, const LocalCluster& cluster,
                      bytes / took / 1e6, bytes / took / 1e6 / options.nodes,
                      format_size(loaded->extent_bytes)) +
          cost_rows(before, after, bytes, options.nodes) +
+         fmt::format("Uploads, once permitted: {}\n", quantiles(uploads)) +
          fmt::format("Demand reads, idle: {}\nDemand reads, meanwhile: {}\nGrants, meanwhile: {}\n",
                      quantiles(idle->reads), quantiles(loaded->reads), quantiles(loaded->grants));
 }

@@ -67,23 +67,36 @@ class Ring {
 
   bool is_open() const { return is_open_; }
 
-  // Calls `on_started` each time that it is about to wait.
+  // Calls `on_started` each time that it is about to wait. Once half of what may be in flight has
+  // ended, it starts more, so the device neither idles nor gets a long queue.
   void transfer(auto prepare, int file, std::span<Run> runs, auto on_started) {
-    while (is_open_ && !runs.empty()) {
-      const size_t count = std::min<size_t>(runs.size(), tuning::kConcurrentTransfers);
-      for (Run& run : runs.first(count)) {
+    size_t ended = 0;
+    size_t started = 0;
+    uint64_t bytes = 0;  // In flight.
+    const auto has_room = [&](uint64_t divisor) {
+      return is_open_ && started < runs.size() &&
+             started - ended < tuning::kConcurrentTransfers / divisor &&
+             bytes < tuning::kMaxBytesInFlight / divisor;
+    };
+    while (has_room(1)) {
+      const size_t first = started;
+      for (; has_room(1); ++started) {
+        Run& run = runs[started];
         io_uring_sqe* entry = ::io_uring_get_sqe(&ring_);
         prepare(entry, file, run.parts.data(), run.parts.size(), run.start);
         ::io_uring_sqe_set_data(entry, &run);
+        bytes += run.end - run.start;
       }
       const int submitted = ::io_uring_submit(&ring_);
-      is_open_ = std::cmp_equal(submitted, count);  // The rest must never start.
-      const std::span started = runs.first(std::max(submitted, 0));
-      for (Run& run : started) run.is_in_flight = true;
+      is_open_ = std::cmp_equal(submitted, started - first);  // The rest must never start.
+      for (Run& run : runs.subspan(first, std::max(submitted, 0))) run.is_in_flight = true;
       on_started();
-      for (const Run& run : started) await(run, {});
-      runs = runs.subspan(count);
+      for (; ended < started && !has_room(2); ++ended) {
+        await(runs[ended], {});
+        bytes -= runs[ended].end - runs[ended].start;
+      }
     }
+    for (const Run& run : runs.subspan(ended, started - ended)) await(run, {});
   }
 
   void poll_for(const Run& run, Duration limit) {
@@ -160,7 +173,8 @@ int write_all(int file, std::span<const NvmWrite> writes, bool direct) {
   std::vector<Run> runs;
   std::vector<SectorBuffer> copies;
   for (const NvmWrite& write : writes) {
-    if (runs.empty() || runs.back().end != write.offset)
+    if (runs.empty() || runs.back().end != write.offset ||
+        (direct && runs.back().end - runs.back().start >= tuning::kMaxTransferBytes))
       runs.push_back({write.offset, write.offset});
     std::span bytes(const_cast<char*>(write.data.begin()), write.data.size());  // As iovec wants.
     if (direct && reinterpret_cast<uintptr_t>(bytes.data()) % kPageSize != 0) {

@@ -347,9 +347,12 @@ class NvmFile final : public Nvm {
     std::span<char> rest = bytes;
     for (const auto [offset, count] : ranges) {
       if (cache == Cache::bypassed || options_.direct) {
-        const Result<Bytes> part = read_past_cache(offset, count);
-        if (!part) return part;
-        std::ranges::copy(*part, rest.begin());
+        for (uint64_t at = 0; at < count; at += tuning::kMaxTransferBytes) {
+          const Result<Bytes> part =
+              read_past_cache(offset + at, std::min(count - at, tuning::kMaxTransferBytes));
+          if (!part) return part;
+          std::ranges::copy(*part, rest.subspan(at).begin());
+        }
       } else if (const int error = read_fully(file_.get(), offset, rest.first(count))) {
         return failed("read", error);
       }

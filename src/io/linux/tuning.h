@@ -19,10 +19,12 @@ constexpr int kRandomNumbersPerRefill = 256;
 // Waking a thread costs the loop several microseconds, and the job more. So while the loop is busy
 // polling and jobs follow each other this closely, a worker thread stays awake for the next one.
 constexpr Duration kWorkerSpinTime = 80us;
-// A loop has one worker thread for each usable core, within these bounds. With two, a short job
-// need not wait for a long one. Eight can pack more pages than one loop can store.
+// A loop has one worker thread for each usable core, between the first two bounds, or for every
+// other core up to the third. With two, a short job need not wait for a long one. Kestrel's storm
+// keeps six busy, and twice its rate twelve.
 constexpr size_t kMinWorkers = 2;
 constexpr size_t kMaxWorkers = 8;
+constexpr size_t kMaxWorkersOnManyCores = 16;
 // Workers that begin no waiting job for this long are taken to be stuck, as in a hung drive, and
 // more threads relieve them. A swap disk has taken its own batches back by then.
 constexpr Duration kStuckWorkersTime = 1s;
@@ -42,6 +44,10 @@ constexpr Duration kMinOverlappedWait = 15us;
 
 // So many of one thread's reads or writes are with the device at once.
 constexpr unsigned kConcurrentTransfers = 64;
+// A read may wait behind all that the device has been given. So a thread starts no transfer while
+// so much is in flight, and long reads and writes go in pieces of the second size (journal/2723).
+constexpr uint64_t kMaxBytesInFlight = 1 * kMiB;
+constexpr uint64_t kMaxTransferBytes = 256 * kKiB;
 // A thread that waits for one read polls for this long before it sleeps, if cores are spare.
 constexpr Duration kReadPollTime = 200us;
 

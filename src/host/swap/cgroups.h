@@ -1,4 +1,4 @@
-// Reads a process's cgroups, of version 2 only. Any thread may call it.
+// Reads a process's cgroups. Any thread may call it.
 #pragma once
 
 #include <sys/types.h>
@@ -9,11 +9,12 @@
 
 namespace tierswap {
 
-// False if that cannot be read. A process that version 1 has frozen cannot be killed.
+// False if version 2 does not say. A process that version 1 has frozen cannot be killed.
 bool is_frozen(pid_t process);
 
-// Those of its cgroup and that one's ancestors that have a `memory.max` or `memory.high`. Linux
-// charges them for the pages that the daemon installs in the process. `root` holds proc and sys.
+// Those of its cgroup and that one's ancestors that have a limit on memory, in either version.
+// Linux charges them for the pages that the daemon installs in the process. `root` holds proc and
+// sys.
 Result<std::vector<Enclosure>> cgroup_limits_of(pid_t process,
                                                 const std::filesystem::path& root = "/");
 

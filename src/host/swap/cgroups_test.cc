@@ -62,6 +62,16 @@ TEST_F(CgroupsTest, FindsTheLimitOfEachAncestorAndLeavesCachedFilesOut) {
                                             is_enclosure("/web", 640 - 42, 100)));
 }
 
+TEST_F(CgroupsTest, ReadsVersionOneWhereThatHasTheMemoryController) {
+  write("proc/7/cgroup", "12:cpu:/other\n11:memory:/machines/web\n0::/");
+  write("sys/fs/cgroup/memory/machines/memory.limit_in_bytes", "9223372036854771712");
+  set("memory/machines/web/memory.limit_in_bytes", 640);
+  set("memory/machines/web/memory.usage_in_bytes", 103);
+  write("sys/fs/cgroup/memory/machines/web/memory.stat",
+        "inactive_file 0\nactive_file 0\ntotal_inactive_file 1048576\ntotal_active_file 2097152");
+  EXPECT_THAT(limits().value(), ElementsAre(is_enclosure("/web", 640 - 42, 100)));
+}
+
 TEST_F(CgroupsTest, TheLimitOfANamespacesTopBindsOnlyThoseInside) {
   set("memory.max", 640);
   use(".", 100, 0);

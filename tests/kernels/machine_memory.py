@@ -29,7 +29,7 @@ def contents(page: int) -> bytes:
 @unittest.skipUnless(Path("/job/command").exists(), "needs the emulated machine")
 class MachineMemory(unittest.TestCase):
     def setUp(self) -> None:
-        self.cluster = self.enterContext(Cluster(sharing="machine", etcd_nodes=1, pool_nodes=0, host_dram=0, host_nvm="128MiB", overbook=16))
+        self.cluster = self.enterContext(Cluster(sharing="machine", etcd_nodes=1, pool_nodes=0, host_dram=0, host_nvm="512MiB", overbook=2))
         self.addCleanup(lambda: self.assertEqual(kills(), 0))
 
     def start_full_guest(self, name: str, mib: int, entitled_mib: int = ENTITLED_MIB) -> MemoryGuest:

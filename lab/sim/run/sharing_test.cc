@@ -44,6 +44,16 @@ class SharedHost : public PagingHost {
   }
   void rest(uint32_t number) { readers_[number].reset(); }
 
+  // Guest 3, which has a quarter of the usual entitlement.
+  void add_guest(uint32_t pages) {
+    pb::VmSpec spec;
+    spec.set_name("3");
+    spec.set_size_bytes(pages * kPageSize);
+    spec.set_quota_bytes(spec.size_bytes());
+    host.order_vm(spec, {.dense = 0, .resident_pages = kEntitlement / 4, .borrows = true});
+    heal();
+  }
+
   void run_audited(Duration time) {
     for (const Time end = world.now() + time; world.now() < end; world.run_for(100ms)) {
       audit_bounds(cluster);
@@ -242,12 +252,7 @@ class MachineLoans : public testing::Test, protected SharedHost {
   uint32_t all_held() { return held(0) + held(1) + held(2); }
   // A guest of twice the usual size starts, and writes all of its pages.
   Tenant& start_and_fill() {
-    pb::VmSpec spec;
-    spec.set_name("3");
-    spec.set_size_bytes(2 * kPages * kPageSize);
-    spec.set_quota_bytes(spec.size_bytes());
-    host.order_vm(spec, {.dense = 0, .resident_pages = kEntitlement / 4, .borrows = true});
-    heal();
+    add_guest(2 * kPages);
     for (PageNo page = 0; page < 2 * kPages; ++page) {
       world.run(guest(3).memory().access(page, draw_content(world.random(), 0)));
       world.run_for(250us);
@@ -283,6 +288,21 @@ TEST_F(MachineLoans, LoansAreRepaidFirstAndThenEntitlementsDownToTheMinimums) {
   run_audited(1s);
   for (uint32_t number = 0; number < 3; ++number)
     EXPECT_EQ(guest(number).memory().noted_limit(), kEntitlement / 8);
+}
+
+TEST(MachineLoan, WithoutThePoolItGrowsOnlyAsFarAsLocalNvmCouldTakeItBack) {
+  constexpr uint64_t kNvmPages = 32 * kMiB / kPageSize;
+  SharedHost sim(0, Sharing::machine);
+  sim.host.lendable_pages = 100 * kPages;
+  sim.add_guest(5 * kPages);
+  const auto loans = [&] {
+    sim.run_audited(5s);
+    return (sim.budget().budget_bytes() - sim.budget().entitled_bytes()) / kPageSize;
+  };
+  EXPECT_GT(loans(), kNvmPages);
+  for (PoolServer* node : sim.cluster.pool()) node->kill();
+  EXPECT_LT(loans(), kNvmPages);
+  EXPECT_GT(loans(), kNvmPages / 2);
 }
 
 TEST_F(MachineLoans, ACapAndAMaximumStillBind) {

@@ -177,6 +177,9 @@ void MemoryBudget::read_machine() {
   if (!reader_ || std::ranges::none_of(members_, is_guest)) return machine_.reset();
   if (const Result<MachineMemory> machine = reader_())
     machine_ = {held() + machine->room(), held() + machine->room_for_loans()};
+  // Loans that are in use stay, for to call them in would use up what room the tiers have left.
+  const int64_t in_use = std::min(granted(), sum_of(&MemoryShare::needed));
+  if (swap_room_) most_loans_ = std::max(swap_room_(), in_use - sum_of(&MemoryShare::entitlement));
 }
 
 int64_t MemoryBudget::wanted() const {
@@ -184,7 +187,7 @@ int64_t MemoryBudget::wanted() const {
   if (!machine_) return entitlements;
   const int64_t lendable = std::max<int64_t>(machine_->for_loans - entitlements, 0);
   const int64_t loans = lendable - lendable / (tuning::kLentPagesPerReservedPage + 1);
-  return std::min(entitlements + loans, sum_of(&MemoryShare::maximum));
+  return std::min(entitlements + std::min(loans, most_loans_), sum_of(&MemoryShare::maximum));
 }
 
 int64_t MemoryBudget::promised() const {

@@ -136,6 +136,9 @@ class MemoryBudget {
   // Zero lifts the cap. The users' minimums hold even if they add up to more.
   void set_cap(uint64_t pages);
   void set_dram(uint64_t pages);  // What the machine has for them. Call it before any guest joins.
+  // It says how many more pages the tiers could take now. Loans from the machine grow no further,
+  // since only the tiers can repay them. Quotas always have room for what exceeds an entitlement.
+  void set_swap_room(std::function<int64_t()> pages) { swap_room_ = std::move(pages); }
   pb::MemoryBudgetStatus status(double stall_target);
   // How much of their minimums the users within that enclosure have yet to take.
   int64_t unused_minimums(const std::string& enclosure) const;
@@ -184,6 +187,8 @@ class MemoryBudget {
   std::function<void(uint64_t)> save_;
   MachineReader reader_;
   std::optional<Room> machine_;  // There is none while there is no guest.
+  std::function<int64_t()> swap_room_;
+  int64_t most_loans_ = INT64_MAX;  // At the last reading.
   int64_t cap_ = 0;
   int64_t dram_ = 0;
   int64_t reserved_ = 0;

@@ -57,8 +57,8 @@ constexpr uint64_t kDramBytesPerHashTable = 16 * kMiB;
 // It keeps one part in this many of its memory, however much guests would gain, so that it can
 // measure its own gain.
 constexpr int64_t kDramTierPerMinimum = 16;
-// What its coldest pages are taken to save, against its average page.
-constexpr double kDramTierMarginalShare = 0.5;
+// What its coldest pages are taken to save, against its average page (journal/2663).
+constexpr double kDramTierMarginalShare = 0.2;
 // A page that the tier serves has still been evicted and written, as it would not have been if the
 // memory had been its guest's. That work is charged against what the hit has saved.
 constexpr Duration kDramTierHitPrice = 20us;

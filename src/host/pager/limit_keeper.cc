@@ -81,8 +81,7 @@ void LimitKeeper::measure(MemoryShare& share, Duration elapsed) {
   reading_ = frames_.refaults().read(elapsed, deficit);
   // Among the small loans of the DRAM tier alone, it wasted two pages in three and saved no faults.
   const bool prepages = share.should_prepage && sharing_ >= Sharing::all;
-  const double prepaging =
-      prepages ? tuning::kPrepagedPagesPerRefault * reading_.refaults_per_second : 0;
+  const double prepaging = prepages ? reading_.prepaging_per_second : 0;
   const double growth = reading_.arrivals_per_second + prepaging;
   to_prepage_ = static_cast<int64_t>(prepaging * seconds(elapsed));
   to_recall_ = std::min(to_recall_ / 2 + reading_.recalled_pages,

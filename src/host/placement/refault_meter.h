@@ -33,6 +33,8 @@ class RefaultMeter {
     uint32_t missing_pages = 0;
     double arrivals_per_second = 0;
     double refaults_per_second = 0;  // The arrivals of evicted pages that it waited for.
+    // The pace at which a loan is worth filling ahead of its faults.
+    double prepaging_per_second = 0;
   };
 
   explicit RefaultMeter(uint32_t pages);
@@ -46,7 +48,8 @@ class RefaultMeter {
   // Whether a guest that has had to evict pages is now taking in many without that.
   bool is_growing() const;
 
-  // `deficit` is the number of frames by which the guest is below its entitlement.
+  // `deficit` is the number of frames by which the guest is below its entitlement. To have them
+  // back is not to have its pages back, so an earlier deficit counts for a few seconds more.
   Reading read(Duration elapsed, uint32_t deficit);
 
   // Up to `count` of the absent pages that left last. Their arrival will not count as demand.
@@ -83,6 +86,7 @@ class RefaultMeter {
   void add_evidence(const EvidenceByClass& latest, Duration elapsed);
   double best_average_gain() const;
   uint32_t missing_pages() const;
+  double prepaged_pages_per_refault() const;
 
   const uint32_t pages_;
   const uint32_t epoch_pages_;
@@ -98,6 +102,8 @@ class RefaultMeter {
   double arrival_rate_ = 0;
   double unavoidable_arrival_rate_ = 0;
   double eviction_rate_ = 0;
+  double sustained_refault_rate_ = 0;
+  double recent_deficit_ = 0;  // In frames.
 
   // Since the last reading.
   uint32_t arrivals_ = 0;

@@ -75,6 +75,26 @@ TEST_F(Refaults, OfABusyGuestAreSoonForgottenOnceItRests) {
   EXPECT_LT(meter.read(100ms, 0).gain, busy.gain / 20);
 }
 
+TEST_F(Refaults, CallForPrepagingOnlyOnceTheyHaveLasted) {
+  const auto pace_after_a_second = [&] {
+    miss({kAbsent - 150, 150});
+    for (PageNo page = kAbsent - 150; page < kAbsent; ++page) meter.on_eviction(page);
+    return meter.read(1s, 0).prepaging_per_second;
+  };
+  for (int second = 0; second < 3; ++second) EXPECT_LT(pace_after_a_second(), 150);
+  for (int second = 0; second < 10; ++second) pace_after_a_second();
+  EXPECT_GT(pace_after_a_second(), 10 * 150);
+}
+
+TEST_F(Refaults, HarmALenderForAWhileAfterItHasItsFramesBack) {
+  meter.read(100ms, kAbsent);
+  miss({kAbsent - 100, 100});
+  EXPECT_GT(meter.read(1s, 0).harm, 0.005);
+  meter.read(60s, 0);
+  miss({kAbsent - 200, 100});
+  EXPECT_LT(meter.read(1s, 0).harm, 1e-6);
+}
+
 TEST_F(Refaults, PrepagingTakesThePagesThatLeftLastAndIsNoDemand) {
   const std::vector<PageNo> chosen = meter.choose_for_prepaging(200);
   ASSERT_EQ(chosen.size(), 200);

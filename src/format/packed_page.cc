@@ -25,7 +25,21 @@ size_t compress_quickly(ByteView page, Buffer& out) {
   return LZ4_compress_default(page.data(), out.data(), kPageSize, static_cast<int>(out.size()));
 }
 
+// Whether a sample has about as few pairs of equal bytes as random ones have, which is 405 +- 20.
+// The bound stands for 7.75 bits of entropy a byte, so no code for single bytes could save enough.
+bool has_even_bytes(ByteView page) {
+  constexpr size_t kStride = 9;  // Odd, so that it meets every part of a word.
+  constexpr uint32_t kMaxPairs = 480;
+  std::array<uint8_t, 256> seen{};
+  uint32_t pairs = 0;
+  for (size_t at = 0; at < kPageSize && pairs <= kMaxPairs; at += kStride)
+    pairs += seen[static_cast<uint8_t>(page[at])]++;
+  return pairs <= kMaxPairs;
+}
+
+// zstd takes three times as long as these two tests to give up on encrypted or compressed data.
 size_t compress_thoroughly(ByteView page, Buffer& out) {
+  if (has_even_bytes(page) && compress_quickly(page, out) > kPageSize) return kPageSize;
   thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(),
                                                                                 ZSTD_freeCCtx);
   return ZSTD_compressCCtx(context.get(), out.data(), out.size(), page.data(), kPageSize, 1);

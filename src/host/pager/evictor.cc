@@ -275,14 +275,12 @@ void Evictor::start_write(std::vector<SealedPage> pages, Time chosen) {
 
 // Storing a part is progress, so the rest has the whole timeout again.
 Task<> Evictor::store(std::vector<SealedPage>& pages, Time chosen) {
-  const bool waits_for_pool = backpressure_.is_in_pool(pages[0].page);
   while (!pages.empty()) {
     const Time deadline = loop_.now() + tuning::kPagerWriteTimeout;
     const Result<size_t> stored = co_await writer_.swap_out(pages, deadline);
     const size_t ended = stored.value_or(pages.size());
     const Duration took = loop_.now() - chosen;
     throttle_.on_swap_out(took);
-    if (stored && !waits_for_pool) throttle_.on_stored_locally(ended, took);
     for (const SealedPage& one : std::span(pages).first(ended)) {
       swap_out_latency_.record(took);
       stored ? on_saved(one.page, one.version) : cancel(one.page);

@@ -21,10 +21,10 @@ uint32_t Histogram::bucket_of(Duration time) {
   return kNanoseconds.index(static_cast<double>(clamped.count()));
 }
 
-void Histogram::record(Duration time) {
-  ++buckets[bucket_of(time)];
+void Histogram::record(Duration time, uint64_t times) {
+  buckets[bucket_of(time)] += times;
   max = std::max(max, time);
-  sum += time;
+  sum += time * static_cast<int64_t>(times);
 }
 
 uint64_t Histogram::count_within(Duration limit) const {

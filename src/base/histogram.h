@@ -12,7 +12,7 @@ struct Histogram {
   static constexpr uint32_t kBuckets = 800;
   static uint32_t bucket_of(Duration time);
 
-  void record(Duration time);
+  void record(Duration time, uint64_t times = 1);
   Histogram& operator+=(const Histogram& other);
   // What was recorded after `earlier`, a former state of this histogram.
   Histogram since(const Histogram& earlier) const;

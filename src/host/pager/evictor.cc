@@ -88,27 +88,27 @@ Task<> Evictor::evict(std::vector<PageNo> pages, bool is_arriving) {
   const bool may_spare = frames_.vacant() > 0 && !is_arriving;
   const uint32_t max_spared = may_spare ? std::max<int64_t>(spare_credit_, 0) : 0;
   const uint32_t salt = loop_.random();
+  std::vector<SealedPage> changed;
   ++batches_on_workers_;
   co_await workers_.offload([&] {
-    take_snapshots(victims, untouched(pages, max_spared), salt);
+    changed = take_snapshots(victims, untouched(pages, max_spared), salt);
     check_local_copies(victims);
   });
   --batches_on_workers_;
   snapshots_taken_.notify();
 
   // The pages that must wait for the pool are dealt with apart, so that the others do not wait too.
-  std::vector<Victim> ready;
+  const auto needs_pool = [this](const Victim& victim) {
+    return victim.outcome == Victim::Outcome::unchanged && !victim.has_good_copy &&
+           backpressure_.is_in_pool(victim.page);
+  };
   std::vector<Victim> unchecked;
-  ready.reserve(victims.size());
-  for (Victim& victim : victims) {
-    const bool needs_check = victim.outcome == Victim::Outcome::unchanged &&
-                             !victim.has_good_copy && backpressure_.is_in_pool(victim.page);
-    (needs_check ? unchecked : ready).push_back(std::move(victim));
-  }
-  settle(ready, chosen);
+  std::ranges::copy_if(victims, std::back_inserter(unchecked), needs_pool);
+  if (!unchecked.empty()) std::erase_if(victims, needs_pool);
+  settle(victims, std::move(changed), chosen);
   if (unchecked.empty()) co_return;
   co_await check_pool_copies(unchecked);
-  settle(unchecked, chosen);
+  settle(unchecked, {}, chosen);
 }
 
 // On a worker, with one batch of reads.
@@ -131,23 +131,33 @@ Task<> Evictor::check_pool_copies(std::span<Victim> victims) {
   for (size_t i = 0; i < victims.size(); ++i) victims[i].compare_with(copies[i]);
 }
 
-// Ends each eviction, or starts its write.
-void Evictor::settle(std::span<Victim> victims, Time chosen) {
-  std::vector<SealedPage> local;
+// Ends each eviction, or starts its write. Usually all of `changed` is written, and stays in place.
+void Evictor::settle(std::span<Victim> victims, std::vector<SealedPage> changed, Time chosen) {
+  std::vector<SealedPage> resealed;
   std::vector<SealedPage> in_pool;
-  local.reserve(victims.size());
+  auto next = changed.begin();
+  auto kept = changed.begin();
   for (Victim& victim : victims) {
     const bool was_spared = victim.outcome == Victim::Outcome::touched;
     spare_credit_ = std::min(spare_credit_ + (was_spared ? -1 : tuning::kSparesPerEviction),
                              tuning::kMaxSpareCredit);
     if (!was_spared) count_pinned(victim);
+    const auto sealed = victim.outcome == Victim::Outcome::changed ? next++ : changed.end();
     if (try_settle_without_write(victim)) continue;
+    const bool is_in_pool = backpressure_.is_in_pool(victim.page);
     if (victim.outcome == Victim::Outcome::unchanged) {  // Its stored copy differs or is gone.
-      victim.sealed = writer_.seal(victim.page, std::move(victim.sealed.contents), loop_.random());
+      (is_in_pool ? in_pool : resealed)
+          .push_back(writer_.seal(victim.page, std::move(victim.contents), loop_.random()));
+    } else if (is_in_pool) {
+      in_pool.push_back(std::move(*sealed));
+    } else {
+      if (kept != sealed) *kept = std::move(*sealed);
+      ++kept;
     }
-    (backpressure_.is_in_pool(victim.page) ? in_pool : local).push_back(std::move(victim.sealed));
   }
-  start_write(std::move(local), chosen);
+  changed.erase(kept, changed.end());
+  std::ranges::move(resealed, std::back_inserter(changed));
+  start_write(std::move(changed), chosen);
   start_write(std::move(in_pool), chosen);
   on_frames_changed_();
 }
@@ -180,8 +190,8 @@ std::vector<PageNo> Evictor::untouched(std::span<const PageNo> pages, uint32_t m
 
 // The slow half of an eviction, which runs on a worker. Each page is protected, and then found to
 // have no pin, before it is read. So its snapshot stays current until it is unprotected.
-void Evictor::take_snapshots(std::span<Victim> victims, std::span<const PageNo> idle,
-                             uint32_t salt) const {
+std::vector<SealedPage> Evictor::take_snapshots(std::span<Victim> victims,
+                                                std::span<const PageNo> idle, uint32_t salt) const {
   const auto victims_in = [&](PageRange run) {
     return std::span(std::ranges::lower_bound(victims, run.first, {}, &Victim::page), run.count);
   };
@@ -211,34 +221,32 @@ void Evictor::take_snapshots(std::span<Victim> victims, std::span<const PageNo> 
       if (i < end) ++i;
     }
   }
-  seal_changed(victims, packed, salt);
+  return seal_changed(victims, packed, salt);
 }
 
 // A changed page is added to `packed`.
 void Evictor::take_snapshot(Victim& victim, ByteView bytes, Bytes& packed) {
   if (victim.origin.version != Version::none &&
       victim.origin.fingerprint == fingerprint_of(bytes)) {
-    victim.sealed.contents = pack(bytes, victim.effort);
+    victim.contents = pack(bytes, victim.effort);
     victim.outcome =
-        victim.sealed.contents.is_zero() ? Victim::Outcome::zeros : Victim::Outcome::unchanged;
+        victim.contents.is_zero() ? Victim::Outcome::zeros : Victim::Outcome::unchanged;
   } else {
     victim.packed_bytes = append_packed(bytes, victim.effort, packed);
     victim.outcome = victim.packed_bytes == 0 ? Victim::Outcome::zeros : Victim::Outcome::changed;
   }
 }
 
-void Evictor::seal_changed(std::span<Victim> victims, ByteView packed, uint32_t salt) const {
-  auto changed = victims | std::views::filter([](const Victim& victim) {
-                   return victim.outcome == Victim::Outcome::changed;
-                 });
+std::vector<SealedPage> Evictor::seal_changed(std::span<const Victim> victims, ByteView packed,
+                                              uint32_t salt) const {
   std::vector<PageToSeal> pages;
   pages.reserve(victims.size());
-  for (const Victim& victim : changed) {
+  for (const Victim& victim : victims) {
+    if (victim.outcome != Victim::Outcome::changed) continue;
     pages.push_back({victim.page, packed.substr(0, victim.packed_bytes)});
     packed.remove_prefix(victim.packed_bytes);
   }
-  std::vector<SealedPage> sealed = writer_.seal_batch(pages, salt);
-  for (auto next = sealed.begin(); Victim & victim : changed) victim.sealed = std::move(*next++);
+  return writer_.seal_batch(pages, salt);
 }
 
 // Cancels the eviction, or takes the page as saved. False, with nothing done, if neither applies.
@@ -254,7 +262,7 @@ bool Evictor::try_settle_without_write(const Victim& victim) {
   } else if (victim.outcome == zeros) {
     on_saved(page, Version::none);
   } else if (victim.has_good_copy &&
-             cache_.swap_out_unchanged(page, victim.origin.version, victim.sealed.contents)) {
+             cache_.swap_out_unchanged(page, victim.origin.version, victim.contents)) {
     on_saved(page, victim.origin.version);
   } else if (backpressure_.is_unreachable(page)) {
     cancel(page);
@@ -281,13 +289,14 @@ Task<> Evictor::store(std::vector<SealedPage>& pages, Time chosen) {
     const size_t ended = stored.value_or(pages.size());
     const Duration took = loop_.now() - chosen;
     throttle_.on_swap_out(took);
-    for (const SealedPage& one : std::span(pages).first(ended)) {
-      swap_out_latency_.record(took);
+    swap_out_latency_.record(took, ended);
+    for (const SealedPage& one : std::span(pages).first(ended))
       stored ? on_saved(one.page, one.version) : cancel(one.page);
+    if (ended == pages.size() && !to_discard_.empty()) {
+      to_free_.push_back(std::exchange(pages, {}));
+    } else {
+      pages.erase(pages.begin(), pages.begin() + static_cast<ptrdiff_t>(ended));
     }
-    const auto end = pages.begin() + static_cast<ptrdiff_t>(ended);
-    if (!to_discard_.empty()) std::move(pages.begin(), end, std::back_inserter(to_free_));
-    pages.erase(pages.begin(), end);
   }
 }
 
@@ -390,7 +399,7 @@ Task<> Evictor::discard_loop() {
 Task<> Evictor::discard(std::vector<PageNo> pages) {
   if (pages.empty()) co_return;
   const std::vector<PageRange> runs = runs_of(pages);
-  std::vector<SealedPage> snapshots = std::exchange(to_free_, {});
+  auto snapshots = std::exchange(to_free_, {});
   std::vector<PageNo> staying;
   const auto punch = [&] {
     for (const PageRange run : runs)

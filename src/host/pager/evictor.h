@@ -51,12 +51,12 @@ class Evictor {
     Effort effort;
     // The rest is its snapshot. A touched page has been used since it was last scanned, and stays.
     Outcome outcome = Outcome::touched;
+    bool has_good_copy = false;  // Of an unchanged page: its stored copy has just read as it is.
     uint32_t packed_bytes = 0;   // Of a changed page.
-    SealedPage sealed;           // An unchanged page has only its contents here.
-    bool has_good_copy = false;  // Of such a page: its stored copy has just read as those.
+    PackedPage contents;         // Of an unchanged page.
 
     void compare_with(const std::optional<PackedPage>& copy) {
-      has_good_copy = copy && unpack_alike(*copy, sealed.contents);
+      has_good_copy = copy && unpack_alike(*copy, contents);
     }
   };
   // A swap-out of several pages, which can be cancelled as a whole.
@@ -68,12 +68,15 @@ class Evictor {
   Task<> choose_loop();
   Task<> evict(std::vector<PageNo> pages, bool is_arriving);
   std::vector<PageNo> untouched(std::span<const PageNo> pages, uint32_t max_spared) const;
-  void take_snapshots(std::span<Victim> victims, std::span<const PageNo> idle, uint32_t salt) const;
+  // These two return the changed pages, in their order.
+  std::vector<SealedPage> take_snapshots(std::span<Victim> victims, std::span<const PageNo> idle,
+                                         uint32_t salt) const;
+  std::vector<SealedPage> seal_changed(std::span<const Victim> victims, ByteView packed,
+                                       uint32_t salt) const;
   static void take_snapshot(Victim& victim, ByteView bytes, Bytes& packed);
-  void seal_changed(std::span<Victim> victims, ByteView packed, uint32_t salt) const;
   void check_local_copies(std::span<Victim> victims) const;
   Task<> check_pool_copies(std::span<Victim> victims);
-  void settle(std::span<Victim> victims, Time chosen);
+  void settle(std::span<Victim> victims, std::vector<SealedPage> changed, Time chosen);
   void count_pinned(const Victim& victim);
   bool try_settle_without_write(const Victim& victim);
   void start_write(std::vector<SealedPage> pages, Time chosen);
@@ -111,7 +114,7 @@ class Evictor {
   Time pinned_since_;
   std::vector<PageNo> to_discard_;
   // Their snapshots. Freeing those took a sixth of a busy loop, so the next discard's worker does.
-  std::vector<SealedPage> to_free_;
+  std::vector<std::vector<SealedPage>> to_free_;
   Signal snapshots_taken_;
   Signal shortage_;
   Signal saved_;

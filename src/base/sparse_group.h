@@ -2,7 +2,8 @@
 // lie packed in slot order, so a lookup counts the bits below its slot and reads one cache line.
 //
 // Adding or removing a value makes a new group. So an owner whose group other threads read can
-// allocate and copy first, and hold its lock only for a swap.
+// allocate and copy first, and hold its lock only for a swap. But where the allocator's rounding
+// has left room, which is two times in three, a value can be added in place.
 #pragma once
 
 #include <algorithm>
@@ -51,6 +52,14 @@ class SparseGroup {
     std::copy(values_.get() + rank(slot), values_.get() + size(), place + 1);
     return grown;
   }
+  bool has_room() const { return (size() + 1) * sizeof(T) <= allocated_bytes(); }
+  // The slot must be empty, and there must be room.
+  void insert(uint32_t slot, const T& value) {
+    T* place = values_.get() + rank(slot);
+    std::copy_backward(place, values_.get() + size(), values_.get() + size() + 1);
+    *place = value;
+    used_ |= uint64_t{1} << slot;
+  }
   // The slot must be used.
   SparseGroup without(uint32_t slot) const {
     SparseGroup shrunk(used_ & ~(uint64_t{1} << slot));
@@ -77,7 +86,7 @@ class SparseGroup {
 
   explicit SparseGroup(uint64_t used) : used_(used) {
     if (used == 0) return;
-    values_.reset(static_cast<T*>(std::malloc(size() * sizeof(T))));
+    values_.reset(static_cast<T*>(std::malloc(allocated_bytes())));
     ensure(values_ != nullptr, "there is memory");
   }
 

@@ -22,8 +22,8 @@ constexpr uint64_t kBytesPerDeparture = 5;
 }  // namespace
 
 VmState* Index::find(VmId id) {
-  const auto found = vms_.find(id);
-  return found == vms_.end() ? nullptr : &found->second;
+  const auto found = vms_by_id_.find(id);
+  return found == vms_by_id_.end() ? nullptr : found->second;
 }
 
 Index::ExtentUse Index::use_of(ExtentId extent) const {
@@ -173,7 +173,8 @@ void Index::add_vm(const pb::HostChange::VmAdded& added) {
       added.lost_by_default() ? PageLocation::lost() : PageLocation::zero();
   const VmId id{added.spec().id()};
   std::erase(removed_vms_, id);  // A recovery brings back a VM whose removal nobody has heard of.
-  vms_.try_emplace(id, added.spec(), untouched, host_secret_, policy_);
+  vms_by_id_[id] =
+      &vms_.try_emplace(id, added.spec(), untouched, host_secret_, policy_).first->second;
   if (loader_) loader_->add_vm(vms_.at(id));
 }
 
@@ -183,6 +184,7 @@ void Index::remove_vm(VmId id) {
   vm->table.for_each([&](PageNo page, PageEntry) { set_page(*vm, page, {}); });
   for (const auto& [key, contender] : vm->contenders) remove_live_bytes(contender.entry.location);
   if (loader_) loader_->remove_vm(id);
+  vms_by_id_.erase(id);
   vms_.erase(id);
 }
 

@@ -144,6 +144,7 @@ class Index final : public Journaled {
   pb::HostChange::WitnessSets witness_sets_;
   DropList drops_;
   Vms vms_;
+  boost::unordered_flat_map<VmId, VmState*> vms_by_id_;  // A move looks one up for each record.
   SegmentTable segments_;
   Fallbacks fallbacks_;
   std::vector<ExtentUse> extents_;

@@ -54,9 +54,14 @@ void PageTable::set(PageNo page, PageEntry entry) {
   }
   SparseGroup<PageEntry>& entries = make_group(page).entries;
   PageEntry* present = entries.find(slot);
-  if (!present) return replace(entries, entries.with(slot, entry));
+  if (!present && !entries.has_room()) return replace(entries, entries.with(slot, entry));
   const std::scoped_lock lock(mutex_);
-  *present = entry;
+  if (present) {
+    *present = entry;
+  } else {
+    entries.insert(slot, entry);
+    ++entry_count_;
+  }
 }
 
 void PageTable::lose_the_rest() {
@@ -140,7 +145,8 @@ Heat& PageTable::heat(PageNo page) {
   ensure(has_entry(page), "only a stored page gains heat");
   SparseGroup<Heat>& heat = find_group(page)->heat;
   const uint32_t slot = page % kGroupSlots;
-  if (!heat.find(slot)) replace(heat, heat.with(slot, {}));
+  if (!heat.find(slot))
+    heat.has_room() ? heat.insert(slot, {}) : replace(heat, heat.with(slot, {}));
   return *heat.find(slot);
 }
 

@@ -58,20 +58,25 @@ std::vector<PageNo> PinFinder::find(std::span<const PageNo> pages) const {
 std::vector<PageNo> PinFinder::find_by_counting(std::span<const PageNo> pages) const {
   static const int64_t most_listed = int64_t{::get_nprocs_conf()} * tuning::kListedPagesPerCore;
   bool has_recalled = false;
-  const auto has_no_pin = [&](PageNo page) {
-    if (const std::optional<int> others = search_.counter().others(memory_, page))
-      return *others == 0;
+  const auto has_no_pin = [&](PageNo page, std::optional<int> others) {
+    if (others) return *others == 0;
     if (!has_page(memory_, page)) return true;
     char byte = 0;
     has_recalled |= ::pread(memory_.get(), &byte, 1, static_cast<off_t>(page * kPageSize)) == 1;
     return false;
   };
-  std::vector<PageNo> pinned(pages.begin(), pages.end());
-  std::erase_if(pinned, has_no_pin);
+  const auto pinned_among = [&](std::span<const PageNo> some) {
+    const std::vector<std::optional<int>> others = search_.counter().others(memory_, some);
+    std::vector<PageNo> pinned;
+    for (size_t i = 0; i < some.size(); ++i) {
+      if (!has_no_pin(some[i], others[i])) pinned.push_back(some[i]);
+    }
+    return pinned;
+  };
+  std::vector<PageNo> pinned = pinned_among(pages);
   if (pinned.empty() || (!has_recalled && count_pages(memory_) > most_listed)) return pinned;
   drain_lists_of_pages();
-  std::erase_if(pinned, has_no_pin);
-  return pinned;
+  return pinned_among(pinned);
 }
 
 // Linux 6.1 takes a page's new frame by the file's policy, and 6.12 by the calling thread's. So

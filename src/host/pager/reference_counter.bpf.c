@@ -41,6 +41,7 @@ struct task_struct {
 #pragma clang attribute pop
 
 enum { kUnknown = -1, kBitsPerLevel = 6, kSlots = 1 << kBitsPerLevel, kMaxLevels = 11 };
+enum { kPagesPerCall = 8, kMaxCount = 14 };
 
 // The low bits of an entry in a file's tree of pages. See Linux's include/linux/xarray.h.
 enum { kInternal = 2, kTagMask = 3, kLastSpecialEntry = 4096 };
@@ -65,20 +66,11 @@ static int count_in(struct folio* folio, struct address_space* mapping, __u64 pa
   return counts.each[1] - mappings - 1;  // The file has one.
 }
 
-// The arguments are an open descriptor of a memfd, and a page's number.
-SEC("raw_tp")
-int count_other_references(struct bpf_raw_tracepoint_args* call) {
-  const __u64 page = call->args[1];
-  struct task_struct* caller = (struct task_struct*)bpf_get_current_task();
-  struct file** files = BPF_CORE_READ(caller, files, fdt, fd);
-  struct file* file = 0;
-  struct address_space* mapping = 0;
+// It is global so that the kernel verifies it once, and not for each call.
+__noinline int count_at(__u64 mapping_address, __u64 page) {
+  struct address_space* mapping = (struct address_space*)mapping_address;
   __u64 entry = 0;
-  if (bpf_probe_read_kernel(&file, sizeof file, files + call->args[0]) != 0 ||
-      BPF_CORE_READ_INTO(&mapping, file, f_mapping) != 0 ||
-      BPF_CORE_READ_INTO(&entry, mapping, i_pages.xa_head) != 0) {
-    return kUnknown;
-  }
+  if (BPF_CORE_READ_INTO(&entry, mapping, i_pages.xa_head) != 0) return kUnknown;
   __u64 index = page;  // Within `entry`.
   for (int level = 0; level <= kMaxLevels; ++level) {
     if ((entry & kTagMask) != kInternal) return count_in((struct folio*)entry, mapping, page);
@@ -95,6 +87,29 @@ int count_other_references(struct bpf_raw_tracepoint_args* call) {
     index -= slot << shift;
   }
   return kUnknown;
+}
+
+// The arguments are an open descriptor of a memfd, how many pages follow, and their numbers. The
+// result has four bits for each, the first page's lowest: zero if nothing is known, or else one
+// more than its count, up to 15.
+SEC("raw_tp")
+int count_other_references(struct bpf_raw_tracepoint_args* call) {
+  struct task_struct* caller = (struct task_struct*)bpf_get_current_task();
+  struct file** files = BPF_CORE_READ(caller, files, fdt, fd);
+  struct file* file = 0;
+  struct address_space* mapping = 0;
+  if (bpf_probe_read_kernel(&file, sizeof file, files + call->args[0]) != 0 ||
+      BPF_CORE_READ_INTO(&mapping, file, f_mapping) != 0) {
+    return 0;
+  }
+  __u32 result = 0;
+#pragma unroll
+  for (int i = 0; i < kPagesPerCall; ++i) {
+    if (i >= call->args[1]) break;
+    const int count = count_at((__u64)mapping, call->args[2 + i]);
+    if (count >= 0) result |= (count < kMaxCount ? count + 1U : kMaxCount + 1U) << 4 * i;
+  }
+  return result;
 }
 
 // Linux lets only a program with such terms read its memory.

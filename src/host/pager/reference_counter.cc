@@ -74,15 +74,26 @@ Result<> ReferenceCounter::try_out() const {
   return {};
 }
 
-std::optional<int> ReferenceCounter::others(const Fd& memory, PageNo page) const {
-  const std::array<uint64_t, 2> arguments{static_cast<uint64_t>(memory.get()), page};
-  bpf_test_run_opts run{};
-  run.sz = sizeof run;
-  run.ctx_in = arguments.data();
-  run.ctx_size_in = sizeof arguments;
-  if (::bpf_prog_test_run_opts(program_.get(), &run) != 0) return std::nullopt;
-  const auto count = static_cast<int>(run.retval);
-  return count >= 0 ? std::optional(count) : std::nullopt;
+// The program's last function describes its arguments and its result.
+std::vector<std::optional<int>> ReferenceCounter::others(const Fd& memory,
+                                                         std::span<const PageNo> pages) const {
+  constexpr size_t kPagesPerCall = 8;
+  std::vector<std::optional<int>> counts(pages.size());
+  for (size_t first = 0; first < pages.size(); first += kPagesPerCall) {
+    const std::span part = pages.subspan(first, std::min(kPagesPerCall, pages.size() - first));
+    std::array<uint64_t, 2 + kPagesPerCall> arguments{static_cast<uint64_t>(memory.get()),
+                                                      part.size()};
+    std::ranges::copy(part, arguments.begin() + 2);
+    bpf_test_run_opts run{};
+    run.sz = sizeof run;
+    run.ctx_in = arguments.data();
+    run.ctx_size_in = sizeof arguments;
+    if (::bpf_prog_test_run_opts(program_.get(), &run) != 0) continue;
+    for (size_t i = 0; i < part.size(); ++i) {
+      if (const int code = static_cast<int>(run.retval >> 4 * i & 15)) counts[first + i] = code - 1;
+    }
+  }
+  return counts;
 }
 
 }  // namespace tierswap

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "attach/memfd.h"
 
@@ -17,7 +19,11 @@ class ReferenceCounter {
 
   // The references besides those of the file and its mappings. Nothing is known of a hole, or of a
   // page that the kernel is moving or has swapped out. A part of a huge page never has none.
-  std::optional<int> others(const Fd& memory, PageNo page) const;
+  // More than 14 count as 14.
+  std::optional<int> others(const Fd& memory, PageNo page) const {
+    return others(memory, std::span(&page, 1))[0];
+  }
+  std::vector<std::optional<int>> others(const Fd& memory, std::span<const PageNo> pages) const;
 
  private:
   explicit ReferenceCounter(Fd program) : program_(std::move(program)) {}

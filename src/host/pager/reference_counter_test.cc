@@ -54,6 +54,24 @@ TEST_F(ReferenceCounterTest, OnlyTheHeldPageHasAReference) {
   }
 }
 
+using CountingInBatches = ReferenceCounterTest;
+
+TEST_F(CountingInBatches, FindsAHeldPageAtEveryPlace) {
+  std::vector<PageNo> pages;
+  for (PageNo page = 0; page < 19 * 100; page += 100) *at(pages.emplace_back(page)) = 1;
+  for (const PageNo held : pages) {
+    ASSERT_TRUE(holder_.while_held(held, [&] {
+      const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(60);
+      // Any other may have a passing reference.
+      for (std::vector<PageNo> found; found.size() != 1;) {
+        found = finder_.find(pages);
+        ASSERT_EQ(std::ranges::count(found, held), 1) << "page " << held;
+        ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+      }
+    }));
+  }
+}
+
 TEST_F(ReferenceCounterTest, APinForADeviceCounts) {
   io_uring ring{};
   if (::io_uring_queue_init(1, &ring, 0) != 0) GTEST_SKIP() << "there is no io_uring";

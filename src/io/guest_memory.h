@@ -123,7 +123,6 @@ class GuestMemory {
   // these calls are only hints: the guest may unmap late or never, and where its page table cannot
   // be read nothing is touched.
   virtual std::vector<bool> touched(PageRange pages) const = 0;
-  std::vector<bool> mapped(PageRange pages) const { return touched(pages); }
   // For the loop. A present page keeps its contents, and the kernel maps it again at the next
   // touch, without the pager.
   virtual void unmap(PageRange pages) = 0;

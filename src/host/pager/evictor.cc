@@ -172,13 +172,15 @@ void Evictor::count_pinned(const Victim& victim) {
   if (frames_.vacant() <= 0) frames_.allow_overdraft();
 }
 
-// Passing over the pages that are mapped also spares the guest's cores a TLB shootdown for each.
+// Passing over the pages that are in use also spares the guest's cores a TLB shootdown for each.
 std::vector<PageNo> Evictor::untouched(std::span<const PageNo> pages, uint32_t max_spared) const {
+  if (max_spared == 0) return {pages.begin(), pages.end()};
   std::vector<PageNo> idle;
+  idle.reserve(pages.size());
   for (const PageRange run : runs_of(pages)) {
-    const std::vector<bool> mapped = memory_.mapped(run);
+    const std::vector<bool> touched = memory_.touched(run);
     for (uint32_t i = 0; i < run.count; ++i) {
-      if (mapped[i] && max_spared > 0) {
+      if (touched[i] && max_spared > 0) {
         --max_spared;
       } else {
         idle.push_back(run.first + i);

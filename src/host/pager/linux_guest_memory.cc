@@ -382,16 +382,19 @@ void LinuxGuestMemory::unprotect(PageRange pages) {
 }
 
 Bytes LinuxGuestMemory::read(PageRange pages) const {
-  Bytes bytes(pages.count * kPageSize, '\0');
-  const ssize_t length = ::pread(memory_.get(), bytes.data(), bytes.size(), offset_of(pages.first));
-  const size_t readable = std::max<ssize_t>(length, 0) / kPageSize;
+  Bytes bytes;
+  bytes.resize_and_overwrite(pages.count * kPageSize, [&](char* into, size_t) {
+    const ssize_t length =
+        ::pread(memory_.get(), into, pages.count * kPageSize, offset_of(pages.first));
+    return std::max<ssize_t>(length, 0) / kPageSize * kPageSize;
+  });
+  const size_t readable = bytes.size() / kPageSize;
   if (readable < pages.count && !has_unreadable_page_.exchange(true)) {
     spdlog::error(
         "page {} of VM {} cannot be read, so it is not evicted; see the kernel's log for a "
         "hardware memory error",
         pages.first + readable, name_);
   }
-  bytes.resize(readable * kPageSize);
   return bytes;
 }
 

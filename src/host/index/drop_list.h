@@ -29,7 +29,6 @@ class DropList {
     const uint64_t open = drops_.size() + pending_;
     return more == 0 || open == 0 || open + more <= tuning::kMaxOpenDrops;
   }
-  bool has_uncommitted() const { return pending_ > 0; }
   auto those_that_fit() const { return drops_ | std::views::take(tuning::kMaxOpenDrops); }
   auto those_after(uint64_t number) const {
     return drops_ | std::views::drop(std::max(number, settled_) - settled_);

@@ -43,6 +43,8 @@ Ledger::Ledger(Machine machine, LedgerOwner owner, PoolLinks& links, Index& inde
                   .on_answer = [this] { count_receipts(); }},
                  index.witness_sets()) {
   catalog_timer_.count_as_progress([this] { return links_.has_slow_call(); });
+  // No catalog can settle a drop before its commit, so a slow drive may be what fills the list.
+  catalog_timer_.wait_for_drive([this] { return index_writer_.persisting_since(); });
 }
 
 Task<> Ledger::begin_recording(pb::Manifest manifest) {
@@ -213,10 +215,8 @@ Task<bool> Ledger::await_reach(Deadline change, Need need) {
       witnesses_.send_what_is_wanted();
     if (need.drops > 0) three_wanted_since_ = std::max(three_wanted_since_, root_since);
     review_root();
-    // No catalog can settle a drop before its commit, so a slow drive may be what fills the list.
-    const bool needs_room = need.drops > 0 && !index_.drops().has_uncommitted();
-    seems_in_reach({.drops = needs_room, .leaves_pool = need.drops > 0}) ? timer.note_progress()
-                                                                         : timer.note_failure();
+    seems_in_reach({.drops = need.drops > 0, .leaves_pool = need.drops > 0}) ? timer.note_progress()
+                                                                             : timer.note_failure();
     const Time end = timer.earliest_end(change);
     if (loop_.now() >= end) co_return false;
     co_await progress_.wait(std::min(end, loop_.now() + tuning::kRecordRetryDelay));

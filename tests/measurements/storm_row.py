@@ -16,7 +16,7 @@ from typing import Any
 from tests.harness.processes import TIERSWAP
 
 STORM_TRACES = ("rush", "surge")
-IDLE_GUESTS = "uniform x0.0001"
+IDLE_GUESTS = ("uniform x0.0001", "surge flat out")
 
 
 def mean_stall(groups: list[dict[str, Any]]) -> float:
@@ -31,8 +31,9 @@ def main_causes(groups: list[dict[str, Any]]) -> str:
 
 
 def row(figures: dict[str, Any]) -> str:
-    storm = [group for group in figures["groups"] if group["label"].startswith(STORM_TRACES)]
-    others = [group for group in figures["groups"] if group not in storm and group["label"] != IDLE_GUESTS]
+    active = [group for group in figures["groups"] if group["label"] not in IDLE_GUESTS]
+    storm = [group for group in active if group["label"].startswith(STORM_TRACES)]
+    others = [group for group in active if group not in storm]
     outs, fullness, written = figures["swap_out_us"], figures["local_fullness"], figures["bytes"]
     pages, pool_seconds = max(outs["count"], 1), figures["pool_cpu_seconds"]
     return (f"storm {mean_stall(storm):.1f} ({main_causes(storm)}) wait {figures['fault_us']['max'] / 1e3:.0f}; "

@@ -4,6 +4,7 @@
 
 #include "format/segment.h"
 #include "host/mover/extent_scan.h"
+#include "host/mover/spare_room.h"
 #include "host/mover/tuning.h"
 #include "io/gather.h"
 #include "io/yield_budget.h"
@@ -18,16 +19,9 @@ constexpr float kOverdueWarmthShare = 0.1;
 // extent.
 constexpr uint32_t kHandStep = 0x9e3779b9;
 
-// How far `value` has come from `from` to `to`, from 0 to 1.
-double ramp(double value, double from, double to) {
-  return std::clamp((value - from) / (to - from), 0.0, 1.0);
-}
-
-int64_t wanted_spare_bytes(const LocalLog& local, double pool_free_share) {
-  const double share = std::lerp(tuning::kMinLocalSpareShare, tuning::kMaxLocalSpareShare,
-                                 ramp(pool_free_share, 0, tuning::kRoomyPoolFreeShare));
-  return std::max(std::llround(share * static_cast<double>(local.capacity_bytes())),
-                  2 * static_cast<long long>(local.headroom_bytes()));
+LocalRoom room_of(const LocalLog& local) {
+  return {local.capacity_bytes(), local.headroom_bytes(), local.spare_bytes(),
+          local.free_extent_bytes()};
 }
 
 }  // namespace
@@ -77,9 +71,12 @@ uint64_t Demoter::room_to_take_back() const {
       !pool_room_.is_whole())
     return 0;
   const double free_share = 2 * tuning::kTakeBackBelowFreeShare;
-  const int64_t wanted =
-      std::max(wanted_spare_bytes(local_, free_share), burst_reserve_bytes(free_share));
-  return std::max<int64_t>(0, local_.spare_bytes() - wanted);
+  return std::max<int64_t>(0, local_.spare_bytes() - goal_bytes(free_share));
+}
+
+int64_t Demoter::goal_bytes(double pool_free_share) const {
+  return std::max(wanted_spare_bytes(room_of(local_), pool_free_share),
+                  burst_reserve_bytes(pool_free_share));
 }
 
 void Demoter::hurry() {
@@ -101,17 +98,16 @@ void Demoter::note_failed_move() {
 // then written in order.
 Task<> Demoter::demotion_loop() {
   for (;;) {
-    const int64_t wanted = wanted_spare_bytes(local_, pool_room_.slack());
-    const int64_t lacking = wanted - local_.spare_bytes();
+    const double slack = pool_room_.slack();
+    const auto [lacking, behind] = urgent_shortfall(room_of(local_), slack);
     const bool is_hurried = std::exchange(is_hurried_, false);
     const bool is_due =
         is_hurried || std::cmp_greater(lacking + storm_lead_bytes(), leaving_bytes_);
-    const bool fills_reserve = extents_in_memory_ == 0 &&
-                               bytes_per_second() < tuning::kBurstReserveFillRate &&
-                               local_.spare_bytes() < burst_reserve_bytes(pool_room_.slack());
-    const double behind = static_cast<double>(lacking) / static_cast<double>(wanted);
+    const bool is_at_leisure = extents_in_memory_ == 0 &&
+                               bytes_per_second() < tuning::kLeisurelyDemotionRate &&
+                               local_.spare_bytes() < goal_bytes(slack);
     local_.set_paced(behind >= tuning::kBehindToDemoteAll && can_demote());
-    if ((is_due || fills_reserve) && can_demote() &&
+    if ((is_due || is_at_leisure) && can_demote() &&
         extents_in_memory_ < tuning::kMaxDemotionBytes / local_.extent_bytes()) {
       const double haste =
           is_hurried
@@ -125,7 +121,7 @@ Task<> Demoter::demotion_loop() {
       }
       if (is_due && extents_in_memory_ == 0) note_failed_move();
     }
-    const bool is_active = is_due || bytes_per_second() >= tuning::kBurstReserveFillRate;
+    const bool is_active = is_due || bytes_per_second() >= tuning::kLeisurelyDemotionRate;
     co_await local_.filled().wait_for(is_active ? tuning::kDemoterRetryDelay
                                                 : tuning::kBurstReserveCheckInterval);
   }

@@ -42,6 +42,7 @@ class Demoter {
 
   bool awaits_repair();
   Task<> demotion_loop();
+  int64_t goal_bytes(double pool_free_share) const;  // Of spare room, given time.
   int64_t burst_reserve_bytes(double pool_free_share) const;
   int64_t storm_lead_bytes() const;
   double bytes_per_second() const;

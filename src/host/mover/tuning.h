@@ -37,14 +37,19 @@ constexpr Duration kDamagedExtentRetryDelay = 2s;
 constexpr double kMinLocalSpareShare = 0.04;
 constexpr double kMaxLocalSpareShare = 0.15;
 constexpr double kRoomyPoolFreeShare = 0.4;
+// A storm may spend free extents down to the first of those shares, and this much. That is a second
+// of Kestrel's storm if nothing compresses, which is time enough to notice a lost pool node.
+constexpr int64_t kMinCushionBytes = 512 * kMiB;
+// Room that is not needed at once is made at this many bytes a second, so that its pages can be
+// chosen well. After Kestrel's storm that takes ten minutes, and offers each pool node 0.6 GB/s.
+constexpr double kLeisurelyDemotionRate = 24 * kMiB;
 // With less than this share of the pool free, a host that has room takes its pages back.
 constexpr double kTakeBackBelowFreeShare = 0.1;
 // Room is also kept for each memory guest to swap out this part of its memory at once, which is 1
-// GiB at Kestrel, and up to this share of local NVM for them all. Pages make way for it slowly
-// enough to be chosen well. A new guest is noticed within the interval.
+// GiB at Kestrel, and up to this share of local NVM for them all. It is made at leisure. A new
+// guest is noticed within the interval.
 constexpr uint64_t kMemoryPerBurst = 16;
 constexpr double kMaxBurstReserveShare = 0.2;
-constexpr double kBurstReserveFillRate = 24 * kMiB;
 constexpr Duration kBurstReserveCheckInterval = 1s;
 // Pages are demoted from among this share of the local ones, the coldest. A smaller share would
 // choose better, and read more extents for each batch.

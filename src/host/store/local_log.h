@@ -112,6 +112,7 @@ class LocalLog {
   // The part of the capacity that could be had without demoting a page: free space, garbage and
   // swap-cache copies. It is negative once the index has taken room that records still have.
   int64_t spare_bytes() const;
+  uint64_t free_extent_bytes() const;  // Without the cleaner's reserve.
   // How much room is kept ready for new records.
   uint64_t headroom_bytes() const;
   Shortage shortage() const;
@@ -128,7 +129,6 @@ class LocalLog {
   };
 
   bool has_room_for(uint32_t length) const;
-  uint64_t free_extent_bytes() const;  // Without the cleaner's reserve.
   uint64_t open_rounding_bytes() const;
   uint64_t ready_bytes() const;
   uint64_t paced_bytes() const;  // Pacing starts below this many ready bytes.

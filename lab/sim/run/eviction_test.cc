@@ -99,5 +99,25 @@ TEST(Eviction, BusyGuestsShareAnOverloadedDiskEquallyAndACalmOneKeepsItsPace) {
   EXPECT_GT(least, 0.7 * most);
 }
 
+// Its 2,000 pages a second have all been new, and it has been evicting for a second.
+TEST(Eviction, AGrowingGuestDoesNotNoticeAPauseOfTheDrive) {
+  PagingHost sim({.dram_bytes = 0,
+                  .host_nvm_bytes = 256 * kMiB,
+                  .pool_nvm_bytes = 64 * kMiB,
+                  .policy = "naive",
+                  .sharing = Sharing::none},
+                 1, 16384, 16384, {.dense = 1, .fullness = 0, .resident_pages = 8192});
+  Computer& computer = sim.host.computer();
+  Duration longest_wait{};
+  for (PageNo page = 0; page < 12000; ++page) {
+    if (page == 10000) computer.disk.writing.busy_until = computer.process.now() + 300ms;
+    const Time began = sim.world.now();
+    sim.world.run(sim.guest(0).memory().access(page, draw_content(sim.world.random(), 1)));
+    longest_wait = std::max(longest_wait, sim.world.now() - began);
+    sim.world.run_for(500us);
+  }
+  EXPECT_LT(seconds(longest_wait), 0.02);
+}
+
 }  // namespace
 }  // namespace tierswap::sim

@@ -13,7 +13,7 @@ uint32_t max_spare_at(uint32_t resident_limit) {
 
 }  // namespace
 
-void Headroom::on_frame_taken(Time when, Duration swap_out) {
+void Headroom::on_frame_taken(Time when, Duration swap_out, uint64_t first_touches) {
   const Time now = std::max(when, last_);
   const double quiet = seconds(now - std::exchange(last_, now));
   const Duration burst_time =
@@ -21,11 +21,17 @@ void Headroom::on_frame_taken(Time when, Duration swap_out) {
   is_slow_ = swap_out >= tuning::kSlowSwapOutTime;
   burst_ = burst_ * std::exp(-quiet / seconds(burst_time)) + 1;
   peak_ = std::max(burst_, peak_ * std::exp(-quiet / seconds(tuning::kFaultBurstDecayTime)));
+  growth_ = growth_ * std::exp(-quiet / seconds(tuning::kGrowthRateTime)) +
+            static_cast<double>(first_touches - std::exchange(first_touches_, first_touches));
 }
 
 uint32_t Headroom::low(uint32_t max_frames) const {
-  const uint32_t most = is_slow_ ? max_frames * 7 / 8 : max_frames / 2;
-  return std::min(tuning::kMinHeadroomFrames + static_cast<uint32_t>(peak_), most + 1);
+  const uint32_t early = max_frames * 7 / 8;
+  const uint32_t for_bursts = std::min(tuning::kMinHeadroomFrames + static_cast<uint32_t>(peak_),
+                                       (is_slow_ ? early : max_frames / 2) + 1);
+  const double for_growth =
+      growth_ * seconds(tuning::kGrowthHeadroomTime) / seconds(tuning::kGrowthRateTime);
+  return std::max(for_bursts, std::min(static_cast<uint32_t>(for_growth), early));
 }
 
 uint32_t Headroom::high(uint32_t max_frames) const {

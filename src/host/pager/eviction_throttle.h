@@ -10,10 +10,12 @@ namespace tierswap {
 
 // How many frames a guest should have vacant. With too few, a fault waits for a commit; each one
 // more is a page that the guest could have kept. So it follows the largest recent burst of demand.
+// A guest that grows would lose those pages a moment later anyway, so it gets far more.
 class Headroom {
  public:
   // A burst is all the demand during one swap-out, which under overload is a long time.
-  void on_frame_taken(Time when, Duration swap_out);
+  // `first_touches` counts all the pages so far that have arrived with nothing stored.
+  void on_frame_taken(Time when, Duration swap_out, uint64_t first_touches);
 
   // Watermarks: eviction starts below `low` and goes on to `high`, so that it works in batches.
   uint32_t low(uint32_t max_frames) const;
@@ -22,6 +24,8 @@ class Headroom {
  private:
   double burst_ = 0;
   double peak_ = 0;
+  double growth_ = 0;  // A fading sum of the first touches.
+  uint64_t first_touches_ = 0;
   Time last_;
   bool is_slow_ = false;  // Whether swap-outs are.
 };
@@ -39,7 +43,9 @@ class EvictionThrottle {
   EvictionThrottle(const EvictionThrottle&) = delete;
   ~EvictionThrottle() { window_.on_ended(victims_); }
 
-  void on_frame_taken(Time when) { headroom_.on_frame_taken(when, typical_swap_out()); }
+  void on_frame_taken(Time when) {
+    headroom_.on_frame_taken(when, typical_swap_out(), frames_.first_touches());
+  }
   void set_frames_awaited(uint32_t pages) { awaited_ = pages; }
   void on_victims_chosen(uint32_t pages);
   void on_swap_out(Duration took);

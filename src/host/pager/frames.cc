@@ -130,6 +130,7 @@ void Frames::arrive(PageNo page, Need need, const Origin& origin, Duration took)
          "only a page that was being loaded arrives");
   if (state(page) == PageState::arriving) --arriving_;
   ++arrivals_;
+  if (origin.version == Version::none && window_ == 0) ++first_touches_;
   origins_.set(page, origin);
   refaults_.on_arrival(page, need,
                        need == Need::prefetch
@@ -140,9 +141,9 @@ void Frames::arrive(PageNo page, Need need, const Origin& origin, Duration took)
 }
 
 void Frames::keep_streamed(PageNo page) {
-  --window_;
   states_[page] = PageState::fetching;
   arrive(page, Need::prefetch, {}, {});
+  --window_;
 }
 
 void Frames::make_resident(PageNo page, Need need) {

@@ -73,6 +73,8 @@ class Frames {
   RefaultMeter& refaults() { return refaults_; }
   HugeRanges& huge_ranges() { return huge_ranges_; }
   uint64_t arrivals() const { return arrivals_; }
+  // Of those, the ones with nothing stored. What arrives while pages stream is a copy, not growth.
+  uint64_t first_touches() const { return first_touches_; }
   uint32_t limit() const { return limit_; }
   uint32_t held() const { return limit_ - vacant_; }
   // The limit, or for a guest above it, what it holds and what it has earned back by shrinking.
@@ -164,6 +166,7 @@ class Frames {
   HugeRanges huge_ranges_{pages_, memory_.pages_per_huge_page().value_or(0)};
   PageRange collapsing_;
   uint64_t arrivals_ = 0;
+  uint64_t first_touches_ = 0;
   std::set<PageNo> to_wake_;
   uint32_t leaving_ = 0;
   uint32_t window_ = 0;

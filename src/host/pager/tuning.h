@@ -176,6 +176,10 @@ constexpr Duration kSlowSwapOutTime = 100ms;
 // The time constant with which the largest burst is forgotten. With 3 s and a narrower window,
 // guests waited twice as long for frames.
 constexpr Duration kFaultBurstDecayTime = 10s;
+// A guest that keeps touching new pages has frames vacant for this long, at its rate over the
+// second time. They carry it through a pause of the drive.
+constexpr Duration kGrowthHeadroomTime = 400ms;
+constexpr Duration kGrowthRateTime = 1s;
 
 // A larger batch would keep a worker from other guests' prefetches for over a millisecond.
 constexpr uint32_t kMaxEvictionBatchPages = 64;

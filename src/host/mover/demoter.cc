@@ -241,9 +241,9 @@ Task<> Demoter::demote(Choice choice) {
 
   const uint64_t written = co_await store_in_pool(batch.records, choice.min_warmth_to_stay);
   for (const MovedRecord& record : batch.records) {
+    if (!promoter_.promoted_recently(record.from.version)) continue;
     const VmState* vm = index_.find(record.ref.vm);
-    if (vm && vm->table.get(record.ref.page).location.in_pool() &&
-        promoter_.promoted_recently(record.from.version))
+    if (vm && vm->table.get(record.ref.page).location.in_pool())
       stats_.pingpong_bytes += 2 * record.bytes.size();
   }
   stats_.demoted_bytes += 2 * written;
@@ -302,16 +302,17 @@ Task<Done> Demoter::collect_cold(ExtentId extent, float min_warmth_to_stay, Move
   YieldBudget yield_budget(loop_);
   const std::vector<MovedRecord> live = co_await live_by_headers(loop_, index_, extent, image);
   if (bytes_of(live) < index_.live_bytes(extent)) local_.note_bad_read(extent);
-  for (const MovedRecord& record : live) {
-    co_await yield_budget.step();
+  cold.reserve(live.size());
+  for (size_t seen = 0; const MovedRecord& record : live) {
+    if (seen++ % tuning::kRecordsPerSlice == 0) co_await yield_budget.step();
     VmState* vm = if_unchanged(index_, record);
     if (!vm || vm->table.is_in_guest(record.ref.page) || vm->departing.contains(record.ref.page))
       continue;
-    if (vm->warmth(record.ref.page, now) >= min_warmth_to_stay) continue;
     // A promoted page has a minimum stay, which only the need for room cuts short.
-    if (min_warmth_to_stay != kDemoteAll && promoter_.promoted_recently(record.from.version))
-      continue;
-    cold.push_back(record);
+    if (min_warmth_to_stay == kDemoteAll ||
+        (vm->warmth(record.ref.page, now) < min_warmth_to_stay &&
+         !promoter_.promoted_recently(record.from.version)))
+      cold.push_back(record);
   }
   const std::vector<bool> authentic = co_await are_authentic(loop_, index_, cold);
   for (size_t i = 0; i < cold.size(); ++i) {

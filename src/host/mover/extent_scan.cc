@@ -31,8 +31,9 @@ Task<std::vector<MovedRecord>> live_by_headers(Loop& loop, Index& index, ExtentI
   co_await loop.offload([&] { headers = possible_headers(image); });
   std::vector<MovedRecord> live;
   YieldBudget yield_budget(loop);
-  for (const auto& [offset, header] : headers) {
-    co_await yield_budget.step();
+  live.reserve(headers.size());
+  for (size_t seen = 0; const auto& [offset, header] : headers) {
+    if (seen++ % tuning::kRecordsPerSlice == 0) co_await yield_budget.step();
     const uint32_t length = record_bytes(header.packed_bytes);
     const PageEntry entry{header.version, PageLocation::local(extent, offset, length)};
     const VmState* vm = index.find(header.vm);

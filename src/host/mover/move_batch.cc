@@ -40,7 +40,8 @@ bool is_authentic(Index& index, const MovedRecord& record) {
 Task<std::vector<bool>> are_authentic(Loop& loop, Index& index,
                                       std::span<const MovedRecord> records) {
   std::map<VmId, RecordCipher> ciphers;  // Copies, since a VM may be removed meanwhile.
-  for (const MovedRecord& record : records) {
+  for (std::optional<VmId> last; const MovedRecord& record : records) {
+    if (std::exchange(last, record.ref.vm) == record.ref.vm) continue;
     if (const VmState* vm = index.find(record.ref.vm)) ciphers.try_emplace(vm->id(), vm->cipher);
   }
   std::vector<bool> authentic;

@@ -24,6 +24,9 @@ constexpr uint32_t kMaxFragmentation = 3;
 constexpr Duration kCleanerRetryDelay = 10ms;
 // The same while nobody waits. A shorter delay would spend more time on sampling in vain.
 constexpr Duration kCleanerIdleDelay = 250ms;
+// Work on the records of an extent may yield after this many. Reading the clock for each one took
+// as long as the work.
+constexpr size_t kRecordsPerSlice = 32;
 // A search of the page tables may yield after this many pages.
 constexpr uint32_t kTableSearchSlicePages = 4096;
 // An extent that is full of damaged records is skipped for this long, so that others are tried.

@@ -65,7 +65,7 @@ Settings settings_of(HostConfig& config) {
               "`nvm`, and 256MiB."},
              {"threads", &config.threads,
               "How many compress and encrypt, besides each VM's own. 0: one for each core, from 2 "
-              "to 8."},
+              "to 8, or for every other core up to 16."},
              {"write_timeout_s", &config.write_timeout_s,
               "How long attempts to free space may fail before a swap disk's write is refused."},
              {"request_memory", &config.request_memory,

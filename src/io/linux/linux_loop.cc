@@ -160,7 +160,8 @@ void LinuxLoop::set_workers(size_t count) { state_->worker_count = count; }
 Future<> LinuxLoop::offload(Callback work) {
   if (!state_->workers) {
     const auto cores = static_cast<size_t>(SpareCores::this_machine().usable);
-    const size_t by_cores = std::clamp(cores, tuning::kMinWorkers, tuning::kMaxWorkers);
+    const size_t most = std::clamp(cores / 2, tuning::kMaxWorkers, tuning::kMaxWorkersOnManyCores);
+    const size_t by_cores = std::clamp(cores, tuning::kMinWorkers, most);
     state_->workers.emplace(*this, state_->worker_count > 0 ? state_->worker_count : by_cores,
                             /*grows=*/true);
   }

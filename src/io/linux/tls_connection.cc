@@ -9,6 +9,7 @@
 #include <deque>
 
 #include "base/limits.h"
+#include "io/linux/long_buffers.h"
 #include "io/linux/tls_context.h"
 #include "io/linux/tuning.h"
 
@@ -177,7 +178,7 @@ class TlsConnection::State : public std::enable_shared_from_this<State> {
     const auto offset =
         callbacks_.find_tail ? callbacks_.find_tail(message_, length) : std::nullopt;
     if (!offset) return;
-    tail_ = SharedBytes::aligned(length - *offset);
+    tail_ = take_long_buffer(length - *offset);
     rest_of_tail_ = tail_.span().subspan(message_.copy(tail_.span().data(), length, *offset));
     message_.resize(*offset);
   }

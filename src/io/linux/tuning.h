@@ -105,6 +105,11 @@ constexpr uint64_t kMaxUnsentBytesPerConnection = 2 * kMaxMessageBytes;
 // A message's buffer is at most this many times what has arrived of it. A smaller factor copies
 // more; a larger one lets a peer claim more memory with a few bytes.
 constexpr uint64_t kReceiveBufferGrowthFactor = 16;
+// A segment of this size fills half a huge page, and gets one.
+constexpr uint64_t kMinLongBufferBytes = 1 * kMiB;
+// So many are kept once they have been needed, each with 2 or 4 MiB. That is what one commit frees
+// at 5 GB a second.
+constexpr size_t kMaxSpareLongBuffers = 64;
 // An I/O thread's workers start when first needed. Two can hash all that their thread can receive.
 constexpr size_t kWorkersPerIoThread = 2;
 // An I/O thread stops reading a connection while the loop has this much of it still to take. Each

@@ -52,12 +52,13 @@ Task<Result<>> IntakeClient::connect(const HostConfig& host) {
 }
 
 Result<uint64_t> IntakeClient::send_until(Time end, uint64_t live_bytes) {
+  const uint64_t earlier = segments_;
   std::vector<Task<Result<>>> senders;
   while (senders.size() < kPutsInFlight) senders.push_back(send_loop(end, live_bytes));
   for (const Result<>& sent : loop_.run(gather(std::move(senders)))) {
     if (!sent) return fail(sent);
   }
-  return 2 * segments_ * data_.size();
+  return 2 * (segments_ - earlier) * data_.size();
 }
 
 Task<Result<IntakeClient::Stored>> IntakeClient::put() {

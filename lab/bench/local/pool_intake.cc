@@ -27,12 +27,6 @@ constexpr uint64_t kRealNodeBytes = 6144 * kGiB;  // Whose extents the nodes get
 
 Time now() { return std::chrono::steady_clock::now(); }
 
-Duration cpu_time_of_this_thread() {
-  timespec used{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
-}
-
 // The processor time that has been used so far.
 struct Usage {
   explicit Usage(const LocalCluster& cluster) {
@@ -82,38 +76,47 @@ std::string quantiles(const Histogram& times) {
   return fmt::format("p50 {:.0f} µs, p99 {:.0f} µs", us(0.5), us(0.99));
 }
 
-// The last client probes, and the others send.
-Result<std::string> measure(Clients& clients, const LocalCluster& cluster,
-                            const IntakeOptions& options) {
-  const auto idle = clients.back()->probe_until(now() + 1s);
-  if (!idle) return fail(idle);
-  const Usage before(cluster);
-  const Time start = now();
-  const Time end = start + options.seconds * 1s;
-  std::vector<Result<uint64_t>> sent(options.senders);
+// All clients but the last send, while this thread does `meanwhile`. Returns the stored bytes.
+Result<double> send_until(Clients& clients, Time end, Callback meanwhile) {
+  std::vector<Result<uint64_t>> sent(clients.size() - 1);
   std::vector<std::jthread> senders;
-  for (uint32_t i = 0; i < options.senders; ++i) {
+  for (size_t i = 0; i < sent.size(); ++i) {
     senders.emplace_back(
         [&, i] { sent[i] = clients[i]->send_until(end, kLiveBytes / sent.size()); });
   }
-  const Duration own_before = cpu_time_of_this_thread();
-  const auto loaded = clients.back()->probe_until(end);
+  meanwhile();
   senders.clear();
-  const double took = seconds(now() - start);
-  Usage after(cluster);
-  after.senders -= cpu_time_of_this_thread() - own_before;
-  if (!loaded) return fail(loaded);
-  Histogram uploads;
-  for (uint32_t i = 0; i < options.senders; ++i) uploads += clients[i]->uploads();
   double bytes = 0;
   for (const Result<uint64_t>& one : sent) {
     if (!one) return fail(one);
     bytes += static_cast<double>(*one);
   }
-  return fmt::format("Stored: {:.0f} MB/s in all, {:.0f} MB/s a node, in extents of {}\n",
-                     bytes / took / 1e6, bytes / took / 1e6 / options.nodes,
-                     format_size(loaded->extent_bytes)) +
-         cost_rows(before, after, bytes, options.nodes) +
+  return bytes;
+}
+
+// The last client probes during the first half. Its reads would count as a cost of the bytes, so
+// the second half has none.
+Result<std::string> measure(Clients& clients, const LocalCluster& cluster,
+                            const IntakeOptions& options) {
+  const Duration half = options.seconds * 500ms;
+  const auto idle = clients.back()->probe_until(now() + 1s);
+  if (!idle) return fail(idle);
+  Result<IntakeClient::Probes> loaded;
+  const Time end = now() + half;
+  const auto probed = send_until(clients, end, [&] { loaded = clients.back()->probe_until(end); });
+  if (!probed) return fail(probed);
+  if (!loaded) return fail(loaded);
+
+  const Usage before(cluster);
+  const Time start = now();
+  const Result<double> bytes = send_until(clients, start + half, [] {});
+  if (!bytes) return fail(bytes);
+  const double rate = *bytes / seconds(now() - start) / 1e6;
+  Histogram uploads;
+  for (uint32_t i = 0; i < options.senders; ++i) uploads += clients[i]->uploads();
+  return fmt::format("Stored: {:.0f} MB/s in all, {:.0f} MB/s a node, in extents of {}\n", rate,
+                     rate / options.nodes, format_size(loaded->extent_bytes)) +
+         cost_rows(before, Usage(cluster), *bytes, options.nodes) +
          fmt::format("Uploads, once permitted: {}\n", quantiles(uploads)) +
          fmt::format("Demand reads, idle: {}\nDemand reads, meanwhile: {}\nGrants, meanwhile: {}\n",
                      quantiles(idle->reads), quantiles(loaded->reads), quantiles(loaded->grants));

@@ -17,7 +17,7 @@ struct IntakeOptions {
   uint32_t threads = 0;  // Of each node.
   uint32_t senders = 8;
   uint64_t segment_bytes = 2 * kMiB;
-  uint32_t seconds = 5;
+  uint32_t seconds = 6;
   bool direct = true;  // As on a block device.
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 
@@ -25,6 +26,7 @@ void ThreadMeter::sample(pid_t process, bool is_first) {  // NOLINT(misc-no-recu
     if (!(std::ifstream(thread->path() / "schedstat") >> ran)) continue;
     Used& used = threads_[thread->path()];
     used.last = Duration(ran);
+    std::getline(std::ifstream(thread->path() / "comm"), used.name);
     if (is_first) used.first = used.last;
     std::ifstream children(thread->path() / "children");
     for (pid_t child = 0; children >> child;) sample(child, is_first);
@@ -39,6 +41,12 @@ double ThreadMeter::busiest() const {
   double most = 0;
   for (const auto& [folder, used] : threads_) most = std::max(most, share(used));
   return most;
+}
+
+std::string ThreadMeter::name_of_busiest() const {
+  const auto found =
+      std::ranges::max_element(threads_, {}, [this](const auto& it) { return share(it.second); });
+  return found == threads_.end() ? "" : found->second.name;
 }
 
 double ThreadMeter::cores() const {

@@ -19,12 +19,14 @@ class ThreadMeter {
 
   // The largest share of a core that one thread used.
   double busiest() const;
+  std::string name_of_busiest() const;
   double cores() const;  // What all of them used.
 
  private:
   struct Used {
     Duration first{};
     Duration last{};
+    std::string name;
   };
 
   void sample(pid_t process, bool is_first);

@@ -48,6 +48,8 @@ void add_size_options(CLI::App& command, FleetOptions& options) {
       ->check(CLI::IsMember({"memory", "nbd"}))
       ->default_str("memory");
   command.add_flag("--storm", options.storm, "A quarter of the hosts overflow into the pool");
+  add_number_option(command, "--senders", options.senders, {0, kHostBounds.second},
+                    "Further hosts that storm cheaply, by only uploading segments");
   add_size_option(command, "--host-nvm", options.host_nvm, "Of each host, held in memory");
   add_size_option(command, "--storm-nvm", options.storm_nvm, "The least of a host that storms")
       ->needs("--storm");
@@ -106,9 +108,11 @@ void add_fleet_command(CLI::App& bench) {
   add_number_option(command, "--rate", options.rate, {10, 100'000},
                     "Pool pages that each host reads a second, and changes");
   add_number_option(command, "--storm-rate", options.storm_rate, {64, 1'000'000},
-                    "New pages a second on each host that storms");
-  command.get_option("--storm-rate")->needs("--storm");
-  add_number_option(command, "--seconds", options.seconds, {1, 3600}, "How long to measure");
+                    "New pages a second on each host that storms, and each sender");
+  add_size_option(command, "--sender-size", options.sender_bytes, "What each sender stores")
+      ->needs("--senders");
+  add_number_option(command, "--seconds", options.seconds, {1, kMaxFleetSeconds},
+                    "How long to measure");
   add_number_option(command, "--warmup", options.warmup_seconds, {0, 3600},
                     "Seconds of the steady load before that");
   command
@@ -125,7 +129,10 @@ void add_fleet_command(CLI::App& bench) {
   command.add_flag("--keep", options.keep_data, "Leave the data and the logs");
   add_part_options(command, *arguments);
   add_init_command(command);
-  on_run(command, [arguments, &command] {
+  on_run(command, [arguments, &command]() -> Result<> {
+    if (command.count("--storm-rate") > 0 &&
+        command.count("--storm") + command.count("--senders") == 0)
+      return fail(Code::invalid, "--storm-rate requires --storm or --senders");
     return command.get_subcommands().empty() ? bench_fleet(*arguments) : Result<>();
   });
 }

@@ -1,5 +1,8 @@
 #include "fleet/counting_network.h"
 
+#include <fmt/format.h>
+#include <google/protobuf/io/coded_stream.h>
+
 #include "base/limits.h"
 #include "format/messages.pb.h"
 
@@ -8,15 +11,41 @@ namespace tierswap {
 // Such as a request that only asks a node to pass another on.
 constexpr size_t kWithoutBody = RequestCounts().size() - 1;
 
+namespace {
+
+// Requests and replies both begin with it. Parsing all of a reply would copy its data.
+uint64_t id_of(ByteView message) {
+  static_assert(int{pb::Request::kIdFieldNumber} == 1 && int{pb::Reply::kIdFieldNumber} == 1);
+  constexpr uint32_t kTagOfId = 1 << 3;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(message.data()),
+                                               static_cast<int>(message.size()));
+  uint64_t id = 0;
+  return input.ReadTag() == kTagOfId && input.ReadVarint64(&id) ? id : 0;
+}
+
+}  // namespace
+
 class CountingNetwork::Counted final : public Connection {
  public:
   Counted(CountingNetwork& network, std::string address, std::unique_ptr<Connection> connection)
       : network_(network), address_(std::move(address)), connection_(std::move(connection)) {}
 
+  ~Counted() override {
+    for (const auto& [id, request] : open_) network_.note_end(peer(), request);
+  }
+
   const std::string& peer() const override { return connection_->peer(); }
-  void start(Callbacks callbacks) override { connection_->start(std::move(callbacks)); }
+  uint32_t protocol() const override { return connection_->protocol(); }
+  void start(Callbacks callbacks) override {
+    callbacks.on_message = [this, deliver = std::move(callbacks.on_message)](Bytes message) {
+      if (const auto request = open_.extract(id_of(message)))
+        network_.note_end(peer(), request.mapped());
+      deliver(std::move(message));
+    };
+    connection_->start(std::move(callbacks));
+  }
   void send(Bytes message) override {
-    network_.count(address_, message);
+    open_.emplace(id_of(message), network_.count(address_, message));
     connection_->send(std::move(message));
   }
 
@@ -24,6 +53,7 @@ class CountingNetwork::Counted final : public Connection {
   CountingNetwork& network_;
   const std::string address_;
   std::unique_ptr<Connection> connection_;
+  std::map<uint64_t, Open> open_;  // By id.
 };
 
 Future<CountingNetwork::Connected> CountingNetwork::connect(const std::string& address,
@@ -40,17 +70,44 @@ Task<> CountingNetwork::wrap(std::string address, Future<Connected> connecting,
   wrapped.set(std::move(connection));
 }
 
-void CountingNetwork::count(const std::string& address, const Bytes& message) {
-  if (!clock_.measures(real_now())) return;
+CountingNetwork::Open CountingNetwork::count(const std::string& address, const Bytes& message) {
   pb::Request request;
   ensure(request.ParseFromString(message), "a shard sends only requests");
   const auto* body = pb::Request::descriptor()->FindFieldByNumber(request.body_case());
-  RequestCount& sent = counts_.at(body ? body->index() : kWithoutBody);
+  const Open open{body ? body->index() : kWithoutBody, real_now()};
+  if (!clock_.measures(open.sent_at)) return open;
+  RequestCount& sent = counts_.at(open.position);
   ++sent.count;
   sent.bytes += message.size();
   if (on_page_read && request.has_read_segment() && !request.read_segment().uncached() &&
       request.read_segment().length() <= kPageSize)
     on_page_read(address, message);
+  return open;
+}
+
+void CountingNetwork::note_end(const std::string& node, const Open& request) {
+  const Duration took = real_now() - request.sent_at;
+  waits_[{node, request.position}] += took;
+  if (clock_.measures(request.sent_at)) counts_.at(request.position).latency.record(took);
+}
+
+std::string CountingNetwork::take_waits() {
+  std::map<std::string, Duration> by_node;
+  std::map<std::string, Duration> by_kind;
+  Duration all{};
+  for (const auto& [awaited, time] : std::exchange(waits_, {})) {
+    by_node[awaited.first] += time;
+    by_kind[request_name(awaited.second)] += time;
+    all += time;
+  }
+  if (all == 0s) return "had no reply from the pool";
+  const auto largest = [all](const std::map<std::string, Duration>& parts) {
+    const auto& [name, time] =
+        *std::ranges::max_element(parts, {}, [](const auto& part) { return part.second; });
+    return fmt::format("{:.0f}% for {}", 100 * seconds(time) / seconds(all), name);
+  };
+  return fmt::format("waited {:.1f} s for all its requests together: {}, and {}", seconds(all),
+                     largest(by_kind), largest(by_node));
 }
 
 std::string request_name(size_t position) {

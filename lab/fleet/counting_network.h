@@ -1,6 +1,8 @@
-// Counts the requests that a shard sends through a network while the clock measures. It belongs to
-// the shard's loop.
+// Counts and times the requests that a shard sends through a network while the clock measures. It
+// belongs to the shard's loop.
 #pragma once
+
+#include <map>
 
 #include "fleet/figures.h"
 #include "io/network.h"
@@ -23,6 +25,9 @@ class CountingNetwork final : public Network {
     return network_->connect_blocking(std::move(address));
   }
 
+  // Says which requests it has spent most time waiting for since the last call, measured or not.
+  std::string take_waits();
+
   std::function<void(const std::string& address, const Bytes& request)> on_page_read;
 
  private:
@@ -30,11 +35,18 @@ class CountingNetwork final : public Network {
   using Connected = Result<std::unique_ptr<Connection>>;
 
   Task<> wrap(std::string address, Future<Connected> connecting, Promise<Connected> wrapped);
-  void count(const std::string& address, const Bytes& message);
+  struct Open {
+    size_t position;  // In RequestCounts.
+    Time sent_at;
+  };
+
+  Open count(const std::string& address, const Bytes& message);
+  void note_end(const std::string& node, const Open& request);
 
   std::unique_ptr<Network> network_;
   const RunClock& clock_;
   RequestCounts& counts_;
+  std::map<std::pair<std::string, size_t>, Duration> waits_;  // By the node and the position.
   Scope scope_;
 };
 

@@ -3,17 +3,12 @@
 #include <fmt/format.h>
 
 #include "admin/setup/authority.h"
-#include "daemon/files.h"
 #include "daemon/real_machine.h"
-#include "io/linux/key_signer.h"
-#include "io/linux/rollback_marker_file.h"
 #include "registry/names.h"
 
 namespace tierswap {
 namespace {
 
-// About what a synced write to a fast device takes.
-constexpr Duration kSyncTime = 100us;
 constexpr Duration kAdmissionRetryDelay = 100ms;
 
 }  // namespace
@@ -25,28 +20,11 @@ EmulatedHost::EmulatedHost(LinuxLoop& loop, HostConfig config, const FleetOption
       shape_(options, config_.id),
       has_swap_disks_(options.has_swap_disks),
       figures_(figures),
-      nvm_(loop, shape_.nvm_bytes, kSyncTime) {}
-
-Result<> EmulatedHost::open_machine(const RunClock& clock) {
-  if (const Result<> made = make_private_folder(config_.runtime); !made) return made;
-  auto rollback_marker = open_rollback_marker(config_.runtime / "marker");
-  if (!rollback_marker) return fail(rollback_marker);
-  auto network = make_tls_network(loop_, config_.tls);
-  if (!network) return fail(network);
-  auto etcd = EtcdGateway::make(loop_, config_.node_etcd_options(host_name(config_.id)));
-  if (!etcd) return fail(etcd);
-  auto signer = make_key_signer(config_.tls);
-  if (!signer) return fail(signer);
-  rollback_marker_ = std::move(*rollback_marker);
-  network_ = std::make_unique<CountingNetwork>(std::move(*network), clock, figures_.requests);
-  etcd_ = std::move(*etcd);
-  signer_ = std::move(*signer);
-  return {};
-}
+      machine_(loop, shape_.nvm_bytes) {}
 
 void EmulatedHost::start_probe(const RunClock& clock) {
-  network_->on_page_read =
-      std::bind_front(&ReadProbe::note_read, &probe_.emplace(*network_, clock, figures_.probes));
+  network().on_page_read =
+      std::bind_front(&ReadProbe::note_read, &probe_.emplace(network(), clock, figures_.probes));
 }
 
 void EmulatedHost::open_vm(const VmBackends& backends) {
@@ -56,9 +34,10 @@ void EmulatedHost::open_vm(const VmBackends& backends) {
 
 // A promotion would change a pool page, and the DRAM tier would answer a read, so both are off.
 Task<Result<>> EmulatedHost::start(const RunClock& clock) {
-  if (const Result<> opened = open_machine(clock); !opened) co_return opened;
+  if (const Result<> opened = machine_.open(config_, clock, figures_.requests); !opened)
+    co_return opened;
   shard_ = std::make_unique<Shard>(
-      Machine{loop_, nvm_, *rollback_marker_, *network_, *etcd_, *signer_},
+      machine_.seams(),
       ShardOptions{.cluster = config_.cluster,
                    .owner = OwnerId{config_.id},
                    .host_machine = {this_machine(config_)},

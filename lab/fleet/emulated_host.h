@@ -1,15 +1,12 @@
-// A host as the pool sees it: the shipped shard, with its own keys, connections and etcd client, on
-// NVM in memory, and with no guests. It belongs to its loop. Like a daemon's shard, it lives until
-// its process ends.
+// A host as the pool sees it: the shipped shard on an emulated machine, with no guests. It belongs
+// to its loop. Like a daemon's shard, it lives until its process ends.
 #pragma once
 
 #include <deque>
 
 #include "fleet/checked_vm.h"
-#include "fleet/counting_network.h"
-#include "fleet/memory_nvm.h"
+#include "fleet/emulated_machine.h"
 #include "fleet/read_probe.h"
-#include "host/config/host_config.h"
 #include "host/shard/shard.h"
 
 namespace tierswap {
@@ -23,11 +20,12 @@ class EmulatedHost {
   Task<Result<>> start(const RunClock& clock);
   void start_probe(const RunClock& clock);
 
+  uint32_t id() const { return config_.id; }
+  CountingNetwork& network() { return machine_.network(); }
   const HostShape& shape() const { return shape_; }
   std::deque<CheckedVm>& vms() { return vms_; }
 
  private:
-  Result<> open_machine(const RunClock& clock);
   void open_vm(const VmBackends& backends);
 
   LinuxLoop& loop_;
@@ -35,12 +33,8 @@ class EmulatedHost {
   const HostShape shape_;
   const bool has_swap_disks_;
   GeneratorFigures& figures_;
-  MemoryNvm nvm_;
-  std::unique_ptr<RollbackMarker> rollback_marker_;
-  std::unique_ptr<CountingNetwork> network_;
+  EmulatedMachine machine_;
   std::optional<ReadProbe> probe_;
-  std::unique_ptr<KeyValue> etcd_;
-  std::unique_ptr<Signer> signer_;
   std::unique_ptr<Shard> shard_;
   std::deque<CheckedVm> vms_;
 };

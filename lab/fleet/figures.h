@@ -2,6 +2,7 @@
 // only the atomic fields until the generator is done.
 #pragma once
 
+#include "replay/run_clock.h"
 #include "replay/tally.h"
 
 namespace tierswap {
@@ -24,12 +25,28 @@ struct WorkFigures {
 struct RequestCount {
   uint64_t count = 0;
   uint64_t bytes = 0;
+  FlatHistogram latency;  // Until the reply, or the end of the connection.
 };
 // By the position of the body among the fields of pb::Request.
-using RequestCounts = std::array<RequestCount, 128>;
+using RequestCounts = std::array<RequestCount, 64>;
+
+// Of the work that fell due in one second.
+struct SecondFigures {
+  uint64_t offered = 0;
+  uint64_t done = 0;
+  Duration longest_read{};
+  Duration longest_write{};
+  uint64_t uploaded_bytes = 0;  // By storm senders, in that second.
+};
+inline constexpr size_t kMaxFleetSeconds = 3600;
 
 struct GeneratorFigures {
   enum class Phase : uint8_t { filling, ready, checked };
+
+  // Null outside the measured time.
+  SecondFigures* second_of(const RunClock& clock, Time time) {
+    return clock.measures(time) ? &timeline.at((time - clock.measured_from()) / 1s) : nullptr;
+  }
 
   std::atomic<Phase> phase = Phase::filling;
   std::atomic<uint64_t> progress = 0;  // It rises as pages are written or checked.
@@ -39,10 +56,13 @@ struct GeneratorFigures {
   uint64_t wrong = 0;
   uint64_t lost = 0;
   uint64_t refused = 0;
+  uint64_t uploaded_bytes = 0;  // By storm senders, counting one copy.
+  FlatHistogram uploads;        // Of each of their segments, with its wait for a permit.
 
   // Of the measured time.
   std::array<WorkFigures, kWorkNames.size()> work;
   RequestCounts requests;
+  std::array<SecondFigures, kMaxFleetSeconds> timeline;
   FlatHistogram probes;  // See ReadProbe.
   FlatHistogram lag;     // How late the generator woke to offer work.
 };

@@ -8,6 +8,7 @@
 #include "daemon/files.h"
 #include "etcd/cli/member_setup.h"
 #include "fleet/fleet_run.h"
+#include "registry/names.h"
 
 namespace tierswap {
 namespace {
@@ -39,7 +40,10 @@ Result<> find_processes(const FleetPart& part, const Role& role,
 }
 
 Result<FleetShare> share_of(const FleetPart& part, const AdminConfig& admin) {
-  FleetShare share{ClusterFolder(part.cluster), numbers_on(part.machine, admin.hosts)};
+  FleetShare share{part.machine, ClusterFolder(part.cluster),
+                   numbers_on(part.machine, admin.hosts)};
+  for (const uint32_t id : numbers_on(part.machine, admin.pool_nodes))
+    share.pool_node_names.insert(node_name(PoolNodeId{id}));
   Result<> found =
       find_processes<PoolNodeConfig>(part, kPoolRole, admin.pool_nodes, share.pool_nodes);
   if (found)
@@ -61,17 +65,17 @@ Result<> init_fleet(InitOptions init, FleetOptions options) {
   if (machines.empty() || options.pool_nodes == 0)
     return fail(Code::invalid, "name the machines of both --hosts and --pool-nodes");
   if (const Result<> valid = check(options); !valid) return valid;
-  for (uint32_t id = 0; id < options.hosts; ++id) {
+  for (uint32_t id = 0; id < options.hosts_and_senders(); ++id) {
     init.machines.hosts.push_back(
         address_on(machines[id % machines.size()], kHostRole,
                    kPortsPerHost * static_cast<int>(id / machines.size())));
   }
-  const Result<> made = init_cluster(init, {.pool_node_nvm = pool_node_bytes(options)});
+  const Result<> made = init_cluster(init, pool_plan(options));
   if (made) {
     fmt::print(
         stderr,
         "Start no host: `bench fleet --part` emulates them. Each pool node takes {} of disk.\n",
-        format_size(pool_node_bytes(options)));
+        format_size(pool_plan(options).pool_node_nvm));
   }
   return made;
 }
@@ -79,7 +83,9 @@ Result<> init_fleet(InitOptions init, FleetOptions options) {
 Result<FleetReport> run_fleet_part(FleetOptions options, const FleetPart& part) {
   const Result<AdminConfig> admin = ClusterFolder(part.cluster).read_admin();
   if (!admin) return fail(admin);
-  options.hosts = admin->hosts.size();
+  if (options.senders >= admin->hosts.size())
+    return fail(Code::invalid, "give --senders as `bench fleet init` was given it");
+  options.hosts = admin->hosts.size() - options.senders;
   options.pool_nodes = admin->pool_nodes.size();
   if (const Result<> valid = check(options); !valid) return fail(valid);
   Result<FleetShare> share = share_of(part, *admin);

@@ -8,7 +8,7 @@
 
 namespace tierswap {
 
-// Spreads `options.hosts` evenly over the machines of `init.machines.hosts`.
+// Spreads the hosts and the senders evenly over the machines of `init.machines.hosts`.
 Result<> init_fleet(InitOptions init, FleetOptions options);
 
 struct FleetPart {

@@ -25,15 +25,19 @@ struct FleetRecord {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, buckets, max, sum)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RequestCount, count, bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetReport::RequestTotals, count, bytes, latency)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SecondFigures, offered, done, longest_read, longest_write,
+                                   uploaded_bytes)
 // Only those that all parts must share.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetOptions, hosts, pool_nodes, has_swap_disks, rate, storm,
-                                   storm_rate, warmup_seconds, seconds, host_nvm, storm_nvm)
+                                   storm_rate, senders, sender_bytes, warmup_seconds, seconds,
+                                   host_nvm, storm_nvm)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetReport::Cpu, cores, busiest_thread)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetReport::WorkTotals, offered, done, finished, latency)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetReport, options, hosts, pool_nodes, pool_written_bytes,
                                    pool, etcd, generators, checked, wrong, lost, refused, work,
-                                   requests, probes, lag)
+                                   requests, probes, lag, uploaded_bytes, uploads, timeline,
+                                   finishes, machines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetRecord, machine, start_at, report)
 
 namespace {

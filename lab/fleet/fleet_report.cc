@@ -30,6 +30,12 @@ void add(FleetReport::Cpu& all, const FleetReport::Cpu& more) {
   all = {all.cores + more.cores, std::max(all.busiest_thread, more.busiest_thread)};
 }
 
+void add(SecondFigures& all, const SecondFigures& more) {
+  all = {all.offered + more.offered, all.done + more.done,
+         std::max(all.longest_read, more.longest_read),
+         std::max(all.longest_write, more.longest_write), all.uploaded_bytes + more.uploaded_bytes};
+}
+
 Table work_table(const FleetReport& report) {
   Table table{{"Pages a second, per host", "offered", "finished", "done", "p50", "p99", "max"}};
   for (size_t kind = 0; kind < kWorkNames.size(); ++kind) {
@@ -45,31 +51,55 @@ Table work_table(const FleetReport& report) {
   return table;
 }
 
+// The mean number of requests of a kind that are open says what hosts wait for.
+double open_on_each_host(const FleetReport& report, const FleetReport::RequestTotals& sent) {
+  return seconds(sent.latency.sum) * of_each_host_a_second(report, 1);
+}
+
 Table request_table(const FleetReport& report) {
-  Table table{{"Requests, per host", "a second", "mean size"}};
+  Table table{{"Requests, per host", "a second", "mean size", "p50", "p99", "max", "open"}};
   for (const auto& [name, sent] : report.requests) {
-    table.push_back({name, fmt::format("{:.1f}", of_each_host_a_second(report, sent.count)),
-                     format_size(sent.bytes / sent.count)});
+    table.push_back(
+        {name, fmt::format("{:.1f}", of_each_host_a_second(report, sent.count)),
+         format_size(sent.bytes / sent.count), format_duration(sent.latency.quantile(0.5)),
+         format_duration(sent.latency.quantile(0.99)), format_duration(sent.latency.max),
+         fmt::format("{:.2f}", open_on_each_host(report, sent))});
   }
   return table;
 }
 
+Json timeline_json(const FleetReport& report) {
+  Json all = Json::array();
+  for (const SecondFigures& second : report.timeline) {
+    all.push_back({{"done", ratio(second.done, second.offered)},
+                   {"longest_read_s", seconds(second.longest_read)},
+                   {"longest_write_s", seconds(second.longest_write)},
+                   {"uploaded_bytes", second.uploaded_bytes}});
+  }
+  return all;
+}
+
 }  // namespace
 
-FleetReport report_of(const GeneratorFigures& figures) {
+FleetReport report_of(const GeneratorFigures& figures, uint32_t seconds) {
   FleetReport report{.checked = figures.checked,
                      .wrong = figures.wrong,
                      .lost = figures.lost,
                      .refused = figures.refused,
                      .probes = figures.probes.to_histogram(),
-                     .lag = figures.lag.to_histogram()};
+                     .lag = figures.lag.to_histogram(),
+                     .uploaded_bytes = figures.uploaded_bytes,
+                     .uploads = figures.uploads.to_histogram(),
+                     .timeline = {figures.timeline.begin(), figures.timeline.begin() + seconds}};
   for (size_t kind = 0; kind < report.work.size(); ++kind) {
     const auto& [offered, done, finished, latency] = figures.work[kind];
     report.work[kind] = {offered, done, finished, latency.to_histogram()};
   }
   for (size_t position = 0; position < figures.requests.size(); ++position) {
     const RequestCount& sent = figures.requests[position];
-    if (sent.count > 0) report.requests[request_name(position)] = sent;
+    if (sent.count > 0)
+      report.requests[request_name(position)] = {sent.count, sent.bytes,
+                                                 sent.latency.to_histogram()};
   }
   return report;
 }
@@ -96,7 +126,15 @@ FleetReport& FleetReport::operator+=(const FleetReport& other) {
   for (const auto& [name, sent] : other.requests) {
     requests[name].count += sent.count;
     requests[name].bytes += sent.bytes;
+    requests[name].latency += sent.latency;
   }
+  uploaded_bytes += other.uploaded_bytes;
+  uploads += other.uploads;
+  timeline.resize(std::max(timeline.size(), other.timeline.size()));
+  for (size_t second = 0; second < other.timeline.size(); ++second)
+    add(timeline[second], other.timeline[second]);
+  finishes.insert(finishes.end(), other.finishes.begin(), other.finishes.end());
+  machines.insert(machines.end(), other.machines.begin(), other.machines.end());
   return *this;
 }
 
@@ -136,13 +174,21 @@ std::string fleet_text(const FleetReport& report) {
       cores_of_each_node(report), 100 * report.pool.busiest_thread,
       written_by_each_node_a_second(report) / 1e6, report.etcd.cores, report.generators.cores,
       100 * report.generators.busiest_thread, format_duration(report.lag.quantile(0.99)));
+  if (options.senders > 0) {
+    text += fmt::format(
+        "  Senders     stored {}; a segment took {} at p50, {} at p99, and {} at most\n",
+        format_size(report.uploaded_bytes), format_duration(report.uploads.quantile(0.5)),
+        format_duration(report.uploads.quantile(0.99)), format_duration(report.uploads.max));
+  }
   if (report.is_generator_limited()) {
     text +=
         "\n  THE GENERATORS WERE A LIMIT, so the pool may do better. Give them more cores, or "
         "give\n"
         "  fewer --hosts or a lower --storm-rate.\n";
   }
-  return text + laid_out(work_table(report)) + laid_out(request_table(report));
+  return text + laid_out(work_table(report)) + laid_out(request_table(report)) +
+         laid_out(phase_table(report.finishes)) + last_ones_text(report.finishes) +
+         laid_out(machine_table(report.machines));
 }
 
 std::string fleet_json(const FleetReport& report) {
@@ -181,8 +227,18 @@ std::string fleet_json(const FleetReport& report) {
   for (const auto& [name, sent] : report.requests) {
     json["requests_per_host"][name] = {
         {"per_second", of_each_host_a_second(report, sent.count)},
-        {"bytes_per_second", of_each_host_a_second(report, sent.bytes)}};
+        {"bytes_per_second", of_each_host_a_second(report, sent.bytes)},
+        {"latency_us", percentiles(sent.latency)},
+        {"open", open_on_each_host(report, sent)}};
   }
+  if (options.senders > 0) {
+    json["senders"] = {{"count", options.senders},
+                       {"stored_bytes", report.uploaded_bytes},
+                       {"segment_us", percentiles(report.uploads)}};
+  }
+  json["phases"] = phases_json(report.finishes);
+  json["machines"] = nlohmann::json(report.machines);
+  json["seconds"] = timeline_json(report);
   return json.dump(2) + "\n";
 }
 

@@ -2,7 +2,9 @@
 #pragma once
 
 #include "fleet/figures.h"
+#include "fleet/machine_meter.h"
 #include "fleet/options.h"
+#include "fleet/phases.h"
 
 namespace tierswap {
 
@@ -15,6 +17,11 @@ struct FleetReport {
     uint64_t offered = 0;
     uint64_t done = 0;
     uint64_t finished = 0;
+    Histogram latency;
+  };
+  struct RequestTotals {
+    uint64_t count = 0;
+    uint64_t bytes = 0;
     Histogram latency;
   };
 
@@ -39,12 +46,17 @@ struct FleetReport {
   uint64_t lost = 0;
   uint64_t refused = 0;
   std::array<WorkTotals, kWorkNames.size()> work{};
-  std::map<std::string, RequestCount> requests{};
+  std::map<std::string, RequestTotals> requests{};
   Histogram probes{};
   Histogram lag{};
+  uint64_t uploaded_bytes = 0;
+  Histogram uploads{};
+  std::vector<SecondFigures> timeline{};
+  std::vector<Finish> finishes{};
+  std::vector<MachineShares> machines{};
 };
 
-FleetReport report_of(const GeneratorFigures& figures);
+FleetReport report_of(const GeneratorFigures& figures, uint32_t seconds);
 
 std::string fleet_text(const FleetReport& report);
 std::string fleet_json(const FleetReport& report);

@@ -9,7 +9,9 @@
 #include "bench/service.h"
 #include "bench/thread_meter.h"
 #include "cli/cluster/node_process.h"
+#include "daemon/files.h"
 #include "fleet/generator.h"
+#include "fleet/repair_watch.h"
 #include "io/linux/cores.h"
 #include "replay/anonymous_memory.h"
 
@@ -48,24 +50,32 @@ class FleetRun {
   Result<FleetReport> run() {
     Result<> done = start_generators();
     if (done) done = await(Phase::ready, "starting and filling the hosts");
+    if (done) done = watch_repair();
     if (done) done = share_.await_start();
     if (done) done = play(RunClock::Stage::warming_up, options_.warmup_seconds * 1s);
+    MachineMeter machine;
     auto written_before = bytes_written_by(share_.pool_nodes);
     sample_cpu();
     if (done) done = play(RunClock::Stage::measuring, options_.seconds * 1s);
     sample_cpu();
     const auto written = bytes_written_by(share_.pool_nodes);
+    MachineShares shares = machine.finish();
     if (done) done = await(Phase::checked, "finishing, and checking pages");
     if (!done) return fail(done);
+    const auto is_host = [this](uint32_t id) { return id < options_.hosts; };
     FleetReport report{.options = options_,
-                       .hosts = share_.hosts.size(),
+                       .hosts = static_cast<uint64_t>(std::ranges::count_if(share_.hosts, is_host)),
                        .pool_nodes = written.size(),
                        .pool = {pool_cpu_.cores(), pool_cpu_.busiest()},
                        .etcd = {etcd_cpu_.cores(), etcd_cpu_.busiest()},
                        .generators = {generator_cpu_.cores(), generator_cpu_.busiest()}};
     for (const auto& [node, bytes] : written)
       report.pool_written_bytes += bytes - written_before[node];
-    for (const GeneratorFigures& one : figures()) report += report_of(one);
+    for (const GeneratorFigures& one : figures()) report += report_of(one, options_.seconds);
+    report.finishes = finishes();
+    shares.machine = share_.machine;
+    shares.cores_of_benchmark = report.pool.cores + report.etcd.cores + report.generators.cores;
+    report.machines = {shares};
     return report;
   }
 
@@ -78,9 +88,37 @@ class FleetRun {
     return folder_ / fmt::format("generator{}.log", generator);
   }
 
+  fs::path finishes_of(size_t generator) const {
+    return folder_ / fmt::format("generator{}.json", generator);
+  }
+  size_t generator_count() const {
+    return std::min<size_t>(share_.hosts.size(),
+                            options_.generators > 0 ? options_.generators : allowed_cores());
+  }
+
+  Result<> watch_repair() {
+    if (share_.pool_nodes.empty()) return {};
+    const auto is_here = [nodes = share_.pool_node_names](const std::string& node) {
+      return nodes.contains(node);
+    };
+    auto admin = Admin::open(share_.cluster.path(), is_here);
+    if (!admin) return fail(admin);
+    repairs_.emplace(std::move(*admin));
+    return {};
+  }
+
+  std::vector<Finish> finishes() {
+    std::vector<Finish> all = repairs_ ? repairs_->finish() : std::vector<Finish>();
+    for (size_t number = 0; number < generators_.size(); ++number) {
+      for (const nlohmann::json& finish : nlohmann::json::parse(read_file(finishes_of(number))))
+        all.push_back(finish.get<Finish>());
+    }
+    for (Finish& finish : all) finish.machine = share_.machine;
+    return all;
+  }
+
   Result<> start_generators() {
-    const size_t count = std::min<size_t>(
-        share_.hosts.size(), options_.generators > 0 ? options_.generators : allowed_cores());
+    const size_t count = generator_count();
     for (uint32_t number = 0; number < count; ++number) {
       std::vector<uint32_t> hosts;
       for (size_t i = number; i < share_.hosts.size(); i += count) hosts.push_back(share_.hosts[i]);
@@ -88,7 +126,7 @@ class FleetRun {
         if (!std::freopen(log_of(number).c_str(), "w", stderr)) return 1;
         std::setvbuf(stderr, nullptr, _IONBF, 0);
         dup2(STDERR_FILENO, STDOUT_FILENO);
-        run_generator(share_.cluster, folder_, hosts, options_, clock(),
+        run_generator({share_.cluster, folder_, finishes_of(number)}, hosts, options_, clock(),
                       figures_.as<GeneratorFigures>()[number]);
       });
       if (!child) return fail(child);
@@ -154,8 +192,10 @@ class FleetRun {
   const fs::path folder_;
   Console& console_;
   AnonymousMemory clock_{sizeof(RunClock), kShared};
-  AnonymousMemory figures_{options_.hosts * sizeof(GeneratorFigures), kShared};
+  AnonymousMemory figures_{std::max<size_t>(1, generator_count()) * sizeof(GeneratorFigures),
+                           kShared};
   std::vector<Child> generators_;
+  std::optional<RepairWatch> repairs_;
   ThreadMeter pool_cpu_;
   ThreadMeter etcd_cpu_;
   ThreadMeter generator_cpu_;

@@ -3,6 +3,8 @@
 
 #include <sys/types.h>
 
+#include <set>
+
 #include "admin/setup/cluster_folder.h"
 #include "bench/console.h"
 #include "bench/run_folder.h"
@@ -11,9 +13,11 @@
 namespace tierswap {
 
 struct FleetShare {
+  std::string machine;
   ClusterFolder cluster;
-  std::vector<uint32_t> hosts;
+  std::vector<uint32_t> hosts;  // With the senders.
   std::vector<pid_t> pool_nodes;
+  std::set<std::string> pool_node_names;
   std::vector<pid_t> etcd_members;
   // Called once the hosts are filled. It returns when the warm-up begins.
   std::function<Result<>()> await_start;

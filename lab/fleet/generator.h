@@ -8,10 +8,17 @@
 
 namespace tierswap {
 
+struct GeneratorFiles {
+  ClusterFolder cluster;
+  std::filesystem::path scratch;
+  std::filesystem::path finishes;  // It leaves its hosts' there, as JSON. See phases.h.
+};
+
 // Starts and fills the hosts, waits for the clock's warm-up, offers their load, and checks their
-// pages. Then it ends the process, with a status of 1 and a line on stderr if it has failed.
-[[noreturn]] void run_generator(const ClusterFolder& cluster, const std::filesystem::path& scratch,
-                                const std::vector<uint32_t>& hosts, const FleetOptions& options,
-                                const RunClock& clock, GeneratorFigures& figures);
+// pages. Then it ends the process, with a status of 1 and a line on stderr if it has failed. Those
+// numbered from `options.hosts` on are storm senders.
+[[noreturn]] void run_generator(const GeneratorFiles& files, const std::vector<uint32_t>& hosts,
+                                const FleetOptions& options, const RunClock& clock,
+                                GeneratorFigures& figures);
 
 }  // namespace tierswap

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "host/config/host_config.h"
+#include "host/swap/tuning.h"
 #include "io/gather.h"
 
 namespace tierswap {
@@ -13,6 +14,7 @@ constexpr uint32_t kLocalWritesPerPoolChange = 9;
 // come one by one.
 constexpr uint32_t kPoolPagesPerEviction = 5;
 constexpr uint32_t kStormBatchPages = 64;
+constexpr uint32_t kStormQueuePages = tuning::kMaxEvictionWindowPages;  // Beyond it, guests wait.
 constexpr uint32_t kStormFreePages = 1024;
 
 constexpr int kMaxPicks = 1000;
@@ -47,7 +49,7 @@ Task<> HostLoad::fill() {
   }
 }
 
-Task<Done> HostLoad::run() {
+Task<> HostLoad::run() {
   const bool has_disks = options_.has_swap_disks;
   std::vector<Task<Done>> streams;
   streams.push_back(offer({Work::pool_read, options_.rate, 1}));
@@ -56,12 +58,12 @@ Task<Done> HostLoad::run() {
   // A memory guest's other swap-outs send the pool nothing.
   if (has_disks)
     streams.push_back(offer({Work::local_write, kLocalWritesPerPoolChange * options_.rate, 1}));
-  if (shape_.storm.count > 0)
-    streams.push_back(offer({Work::storm_write, options_.storm_rate, kStormBatchPages}));
+  if (shape_.storm.count > 0) {
+    streams.push_back(
+        offer({Work::storm_write, options_.storm_rate, kStormBatchPages, kStormQueuePages}));
+  }
   co_await gather(std::move(streams));
   while (in_flight_.size() > 0) co_await loop_.sleep(kBlockedPollInterval);
-  co_await check_sample();
-  co_return {};
 }
 
 Task<Done> HostLoad::offer(Stream stream) {
@@ -78,11 +80,12 @@ Task<Done> HostLoad::offer(Stream stream) {
       woke = loop_.now();
       if (clock_.measures(due)) figures_.lag.record(woke - due);
     }
-    if (clock_.measures(due))
+    if (SecondFigures* second = figures_.second_of(clock_, due)) {
       figures_.work[std::to_underlying(stream.work)].offered += stream.batch;
+      second->offered += stream.batch;
+    }
     for (uint32_t left = stream.batch; left > 0 && loop_.now() < due + kFleetDeadline;) {
-      // Behind a second's work, more could not be done in time.
-      const bool has_room = stream.pages_in_flight < stream.pages_a_second;
+      const bool has_room = stream.pages_in_flight < stream.max_pages_in_flight;
       const uint32_t started = has_room ? start(stream, {due, std::max(due, woke)}, left) : 0;
       if (started == 0) co_await loop_.sleep(kBlockedPollInterval);
       left -= started;
@@ -161,13 +164,18 @@ Task<> HostLoad::track(Stream& stream, Arrival arrival, uint32_t pages, Task<uin
   const Time now = loop_.now();
   WorkFigures& figures = figures_.work[std::to_underlying(stream.work)];
   if (clock_.measures(now)) figures.finished += finished;
-  if (!clock_.measures(arrival.due)) co_return;
-  if (now <= arrival.due + kFleetDeadline) figures.done += finished;
+  SecondFigures* second = figures_.second_of(clock_, arrival.due);
+  if (!second) co_return;
+  if (now <= arrival.due + kFleetDeadline) {
+    figures.done += finished;
+    second->done += finished;
+  }
   figures.latency.record(now - arrival.seen);
+  Duration& longest = stream.work == Work::pool_read ? second->longest_read : second->longest_write;
+  longest = std::max(longest, now - arrival.seen);
 }
 
 Task<> HostLoad::check_sample() {
-  co_await loop_.sleep(kFleetDeadline);  // For the other hosts to finish undisturbed.
   for (CheckedVm& vm : vms_) {
     for (const PageRange range : {shape_.cold, shape_.hot, shape_.storm}) {
       for (uint32_t count = 0; count < std::min(kCheckedPagesOfRange, range.count); ++count) {

@@ -19,14 +19,17 @@ class HostLoad {
 
   // Writes more than local NVM holds, so that the rest goes to the pool.
   Task<> fill();
-  // Offers work until the clock's end, waits for it, and then reads a sample of all the pages.
-  Task<Done> run();
+  // Offers work until the clock's end, and waits for it.
+  Task<> run();
+  Task<> check_sample();  // Of all the pages.
 
  private:
   struct Stream {
     Work work;
     uint32_t pages_a_second;
     uint32_t batch;  // Pages that fall due together.
+    // Behind a second's work, more could not be done in time.
+    uint32_t max_pages_in_flight = pages_a_second;
     uint32_t pages_in_flight = 0;
   };
   struct Arrival {
@@ -49,7 +52,6 @@ class HostLoad {
   Task<> track(Stream& stream, Arrival arrival, uint32_t pages, Task<uint32_t> work);
   std::optional<Target> pick(Work work, CheckedVm* within);
   std::vector<PageNo> storm_pages(uint32_t from, uint32_t count) const;
-  Task<> check_sample();
   Time write_deadline() const;
 
   Loop& loop_;

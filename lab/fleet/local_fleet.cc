@@ -14,7 +14,7 @@ namespace tierswap {
 namespace {
 
 Result<> check_room(const FleetOptions& options, const std::filesystem::path& path) {
-  const uint64_t needed = options.pool_nodes * pool_node_bytes(options);
+  const uint64_t needed = options.pool_nodes * pool_plan(options).pool_node_nvm;
   std::error_code ignored;
   const uint64_t free = std::filesystem::space(path, ignored).available;
   if (needed <= free) return {};
@@ -29,11 +29,9 @@ Result<std::unique_ptr<LocalCluster>> start_pool(const FleetOptions& options,
                                                  const ClusterFolder& folder, Console& console) {
   const auto cores = PoolCores::set_aside(options.pool_cores);
   if (!cores) return fail(cores);
-  return LocalCluster::start(
-      folder.path(),
-      {.hosts = 0, .pool_nodes = options.pool_nodes, .pool_node_nvm = pool_node_bytes(options)},
-      {std::bind_front(&Console::progress, &console),
-       [cores = *cores](const LocalNode& node) { cores.enter(node.name); }});
+  return LocalCluster::start(folder.path(), pool_plan(options),
+                             {std::bind_front(&Console::progress, &console),
+                              [cores = *cores](const LocalNode& node) { cores.enter(node.name); }});
 }
 
 // They get keys and configs like any host, but no daemon.
@@ -61,14 +59,17 @@ Result<FleetReport> run_local_fleet(const FleetOptions& options) {
   const auto folder = make_fleet_folder(options, console);
   if (!folder) return fail(folder);
   if (const Result<> room = check_room(options, (*folder)->path()); !room) return fail(room);
-  FleetShare share{ClusterFolder((*folder)->path() / "cluster")};
+  FleetShare share{"this machine", ClusterFolder((*folder)->path() / "cluster")};
   const auto started = start_pool(options, share.cluster, console);
   if (!started) return fail(started);
-  if (const Result<> added = add_hosts(options.hosts, share); !added) return fail(added);
+  if (const Result<> added = add_hosts(options.hosts_and_senders(), share); !added)
+    return fail(added);
 
   LocalCluster& cluster = **started;
-  for (const LocalNode& node : cluster.nodes())
+  for (const LocalNode& node : cluster.nodes()) {
     (node_named(node.name) ? share.pool_nodes : share.etcd_members).push_back(node.pid);
+    if (node_named(node.name)) share.pool_node_names.insert(node.name);
+  }
   Time kill_at = kNever;
   share.await_start = [&] {
     if (options.kill_at_second) kill_at = real_now() + *options.kill_at_second * 1s;

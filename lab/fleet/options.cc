@@ -9,9 +9,25 @@ namespace {
 constexpr uint32_t kHotPages = 64;
 constexpr uint64_t kMinHostNvmBytes = 16 * kMiB;  // For a second's work in the pool, and more.
 constexpr uint64_t kPoolNodeReserveBytes = 128 * kMiB;
+constexpr uint64_t kBytesKeptBySender = 16 * kMiB;  // Stored, or on their way.
 
 uint32_t pages_of_each_vm(uint64_t packed_bytes) {
   return packed_bytes / HostShape::kPackedPageBytes / HostShape::kVms;
+}
+
+uint64_t pool_node_bytes(const FleetOptions& options) {
+  if (options.pool_node_nvm > 0) return options.pool_node_nvm;
+  uint64_t backing = options.senders * kBytesKeptBySender;
+  for (uint32_t host = 0; host < options.hosts; ++host) {
+    const HostShape shape(options, host);
+    const uint64_t vm_bytes = shape.vm_pages() * kPageSize;
+    Footprint vms;
+    for (uint32_t vm = 0; vm < HostShape::kVms; ++vm) vms += Footprint::of_vm(vm_bytes, vm_bytes);
+    backing += pool_backing(vms, shape.nvm_bytes, shape.overbook);
+  }
+  // Two copies fill two fifths of it. In a fuller pool, hosts would keep asking for grants, and put
+  // off their uploads.
+  return round_up(5 * backing / options.pool_nodes, kMiB) + kPoolNodeReserveBytes;
 }
 
 }  // namespace
@@ -38,19 +54,14 @@ HostShape::HostShape(const FleetOptions& options, uint32_t host)
   overbook *= 1.5;
 }
 
-uint64_t pool_node_bytes(const FleetOptions& options) {
-  if (options.pool_node_nvm > 0) return options.pool_node_nvm;
-  uint64_t backing = 0;
-  for (uint32_t host = 0; host < options.hosts; ++host) {
-    const HostShape shape(options, host);
-    const uint64_t vm_bytes = shape.vm_pages() * kPageSize;
-    Footprint vms;
-    for (uint32_t vm = 0; vm < HostShape::kVms; ++vm) vms += Footprint::of_vm(vm_bytes, vm_bytes);
-    backing += pool_backing(vms, shape.nvm_bytes, shape.overbook);
-  }
-  // Two copies fill two fifths of it. In a fuller pool, hosts would keep asking for grants, and put
-  // off their uploads.
-  return round_up(5 * backing / options.pool_nodes, kMiB) + kPoolNodeReserveBytes;
+ClusterPlan pool_plan(const FleetOptions& options) {
+  return {.hosts = 0,
+          .pool_nodes = options.pool_nodes,
+          .pool_node_nvm = pool_node_bytes(options),
+          .nvm_read_latency = 0s,
+          .nvm_write_latency = 0s,
+          .nvm_direct = true,
+          .pool_node_acts_as = kFullPoolNodeBytes};
 }
 
 }  // namespace tierswap

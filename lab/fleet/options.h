@@ -4,12 +4,18 @@
 #include <filesystem>
 #include <optional>
 
+#include "admin/setup/plan.h"
 #include "base/ids.h"
 #include "base/limits.h"
 #include "base/result.h"
 #include "base/units.h"
 
 namespace tierswap {
+
+// Kestrel's. However small its disk, a pool node has the extents and the pace of repair of this
+// one.
+inline constexpr uint64_t kFullPoolNodeBytes = 6144 * kGiB;
+inline constexpr size_t kSegmentsInFlightOfSender = 4;
 
 struct FleetOptions {
   uint32_t hosts = 16;
@@ -22,11 +28,13 @@ struct FleetOptions {
   // it.
   bool storm = false;
   uint32_t storm_rate = 131'072;  // Pages a second of each such host: 30 GiB in a minute.
+  // Further hosts that only upload segments, at that rate at most. See StormSender.
+  uint32_t senders = 0;
+  uint64_t sender_bytes = 256 * kMiB;  // Of each, counting one copy.
   uint32_t warmup_seconds = 10;
   uint32_t seconds = 20;
-  // A shard uploads segments of 1/128 of its NVM, up to 2 MiB. So with less than 256 MiB it sends
-  // the same bytes in more messages (journal/430).
-  uint64_t host_nvm = 32 * kMiB;
+  // A shard with less uploads smaller segments than a real one, which has 2 MiB (journal/2750).
+  uint64_t host_nvm = 64 * kMiB;
   uint64_t storm_nvm = 256 * kMiB;  // A storming host has at least this.
   uint64_t pool_node_nvm = 0;       // Zero: so much that hosts need not refill their segments.
   std::optional<uint32_t> kill_at_second;  // Of the last pool node, from the warm-up's start.
@@ -35,6 +43,7 @@ struct FleetOptions {
   std::filesystem::path directory;
   bool keep_data = false;
 
+  uint32_t hosts_and_senders() const { return hosts + senders; }
   bool storms(uint32_t host) const { return storm && host < divide_up(hosts, 4); }
 };
 
@@ -55,7 +64,8 @@ struct HostShape {
   PageRange storm;  // A ring, of which half is stored at any time.
 };
 
-// What each pool node needs, to admit every VM and have room for its garbage.
-uint64_t pool_node_bytes(const FleetOptions& options);
+// Each pool node has what it needs to admit every VM and have room for its garbage, unless the
+// options give its size. It uses direct I/O, as on a real device.
+ClusterPlan pool_plan(const FleetOptions& options);
 
 }  // namespace tierswap

@@ -2,11 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <list>
 
 #include "base/rare_path.h"
 #include "format/checksum.h"
 #include "format/plain.h"
-#include "io/gather.h"
+#include "io/signal.h"
 
 namespace tierswap {
 namespace {
@@ -39,38 +40,58 @@ uint64_t copy_bytes_per_second(uint64_t disk_bytes, uint64_t min_rate) {
   return std::max(min_rate, disk_bytes / tuning::kMaxSecondsToCopyDisk);
 }
 
+struct Copier::Flight {
+  Signal landed;
+  uint64_t bytes = 0;
+  std::list<Time> starts{};            // Oldest first.
+  Duration fastest = Duration::max();  // Of its copies so far.
+};
+
 Task<std::vector<std::vector<InventoryVersion>>> Copier::run(std::vector<CopyOrder> orders) {
-  const uint64_t max_window_bytes = std::clamp<uint64_t>(
-      bytes_per_second_ / tuning::kMinCopyWindowsPerSecond, 1, tuning::kMaxCopyWindowBytes);
-  std::vector<std::vector<InventoryVersion>> targets;
-  // A window starts with one segment, and grows while that costs little time. On a slow link, a
-  // full one would keep every other call waiting for minutes.
-  if (loop_.now() > last_window_at_ + tuning::kCopyWindowLifetime) window_bytes_ = 1;
-  Duration fastest = Duration::max();
-  for (auto next = orders.begin(); next != orders.end();) {
-    std::vector<Task<std::vector<InventoryVersion>>> window;
-    uint64_t bytes = 0;
-    for (; next != orders.end() && bytes < window_bytes_; ++next) {
-      const StoredSegment* segment = store_.find(next->key);
-      bytes += segment ? store_.space_for(segment->bytes) * next->copies : 0;
-      window.push_back(copy(std::move(*next)));
-    }
-    Future<> paced = loop_.sleep(time_to_move(bytes, bytes_per_second_));
-    const Time began = loop_.now();
-    for (auto& versions : co_await gather(std::move(window)))
-      targets.push_back(std::move(versions));
-    const Duration took = loop_.now() - began;
-    fastest = std::min(fastest, took);
-    const uint64_t next_bytes = took <= tuning::kQuickCopyWindowTime ? 8 * bytes
-                                : took <= fastest * 3 / 2            ? 2 * bytes
-                                                                     : bytes / 2;
-    // The last window of a run may not be full, and then shows no limit.
-    if (bytes >= window_bytes_ || took > tuning::kQuickCopyWindowTime)
-      window_bytes_ = std::clamp<uint64_t>(next_bytes, 1, max_window_bytes);
-    last_window_at_ = loop_.now();
-    co_await paced;
+  if (loop_.now() > last_landed_at_ + tuning::kCopyWindowLifetime) window_bytes_ = 1;
+  std::vector<std::vector<InventoryVersion>> targets(orders.size());
+  Flight flight{Signal(loop_)};
+  Scope copies;
+  for (size_t i = 0; i < orders.size(); ++i) {
+    while (flight.bytes >= window_bytes_) co_await flight.landed.wait();
+    const StoredSegment* segment = store_.find(orders[i].key);
+    const uint64_t bytes = segment ? store_.space_for(segment->bytes) * orders[i].copies : 0;
+    // Time that was lost, as between two runs, is made up for by one window at most.
+    const Time due = std::max(next_due_, loop_.now() - tuning::kCopyWindowTime);
+    next_due_ = due + time_to_move(bytes, bytes_per_second_);
+    if (due > loop_.now()) co_await loop_.sleep(due - loop_.now());
+    copies.spawn(fly(flight, std::move(orders[i]), bytes, targets[i]));
   }
+  while (copies.size() > 0) co_await flight.landed.wait();
   co_return targets;
+}
+
+// The window starts with one segment, and grows while that costs little time. On a slow link, a
+// full one would keep every other call waiting for minutes.
+Task<> Copier::fly(Flight& flight, CopyOrder order, uint64_t bytes,
+                   std::vector<InventoryVersion>& targets) {
+  const uint64_t load = flight.bytes += bytes;
+  const auto began = flight.starts.insert(flight.starts.end(), loop_.now());
+  targets = co_await copy(std::move(order));
+  last_landed_at_ = loop_.now();
+  const Duration took = last_landed_at_ - *began;
+  // One that has overtaken others did not wait for its whole load.
+  const bool has_overtaken = began != flight.starts.begin();
+  flight.starts.erase(began);
+  const bool is_quick = took <= tuning::kQuickCopyTime;
+  flight.fastest = std::min(flight.fastest, took);
+  if (!is_quick && took > flight.fastest * 3 / 2) {
+    window_bytes_ = std::min(window_bytes_, load / 2);
+  } else if (!has_overtaken && !is_quick) {
+    window_bytes_ = 2 * load;
+  } else if (!has_overtaken && !targets.empty()) {  // A refusal is quick on any link.
+    window_bytes_ = std::max(window_bytes_, 8 * load);
+  }
+  const uint64_t most = bytes_per_second_ / (1s / tuning::kCopyWindowTime);
+  window_bytes_ =
+      std::max<uint64_t>(1, std::min({window_bytes_, most, tuning::kMaxCopyWindowBytes}));
+  flight.bytes -= bytes;
+  flight.landed.notify();
 }
 
 Task<std::vector<InventoryVersion>> Copier::copy(CopyOrder order) {

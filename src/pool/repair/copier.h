@@ -1,5 +1,6 @@
-// Sends verified copies of segments to other nodes, for Repair. It sends a few at a time and at a
-// bounded rate, so that reads keep their share of the disk and the network.
+// Sends verified copies of segments to other nodes, for Repair. It starts them evenly, at a bounded
+// rate, and keeps a sliding window of them in flight. So reads keep their share of the disk and the
+// network, and the rate does not depend on how long one copy takes.
 #pragma once
 
 #include "pool/membership/peers.h"
@@ -38,6 +39,10 @@ class Copier {
   uint64_t copied_bytes() const { return copied_bytes_; }
 
  private:
+  struct Flight;  // The copies of one run that are under way.
+
+  Task<> fly(Flight& flight, CopyOrder order, uint64_t bytes,
+             std::vector<InventoryVersion>& targets);
   Task<std::vector<InventoryVersion>> copy(CopyOrder order);
 
   Loop& loop_;
@@ -47,7 +52,8 @@ class Copier {
   const uint64_t bytes_per_second_;
   uint64_t copied_bytes_ = 0;
   uint64_t window_bytes_ = 1;
-  Time last_window_at_;
+  Time last_landed_at_;
+  Time next_due_;
 };
 
 }  // namespace tierswap

@@ -146,7 +146,7 @@ Task<> Packer::pack_while(std::function<bool()> is_short, bool of_running_owners
          ++seen, next = released.upper_bound(last)) {
       const uint64_t space = store_.space_for(state_.segments().at(*next).stored_bytes());
       if (bytes > 0 &&
-          (bytes >= tuning::kMaxCopyWindowBytes || !grants_.has_room_to_pack(bytes + space)))
+          (bytes >= tuning::kPackingWindowBytes || !grants_.has_room_to_pack(bytes + space)))
         break;
       last = *next;
       if (!of_running_owners && is_running(last.owner)) {

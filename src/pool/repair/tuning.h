@@ -41,17 +41,20 @@ constexpr Duration kBorrowerIsCutOffAfter = 2s;
 // 40 minutes.
 constexpr uint64_t kMinCopyBytesPerSecond = 64 * kMiB;
 constexpr uint64_t kMaxSecondsToCopyDisk = 16384;
-// The copies that are in flight together. Larger or rarer windows would make reads queue behind
-// them for longer.
-constexpr uint64_t kMaxCopyWindowBytes = 2 * kMiB;
-constexpr uint64_t kMinCopyWindowsPerSecond = 32;
-// A window that takes longer grows only if a smaller one was no quicker, as beside a slow disk.
-constexpr Duration kQuickCopyWindowTime = 1s;
+// The copies in flight are at most this time's worth of that rate, and so many bytes. A node keeps
+// its rate while a copy takes no longer. More would make others queue longer at a busy disk.
+constexpr Duration kCopyWindowTime = 50ms;
+constexpr uint64_t kMaxCopyWindowBytes = 32 * kMiB;
+// After a copy that takes longer, the window grows only if a smaller one was no quicker, as beside
+// a slow disk.
+constexpr Duration kQuickCopyTime = 1s;
 // After a pause of this length the link may have changed, so the window starts small again.
 constexpr Duration kCopyWindowLifetime = 5s;
 
 // ---- Packing ----
 
+// The copies that are packed together. More would make reads queue behind them for longer.
+constexpr uint64_t kPackingWindowBytes = 2 * kMiB;
 // A running host asks each node for its grant every 10 s.
 constexpr Duration kOwnerCountsAsStoppedAfter = 15s;
 // Stopped hosts' copies are packed until this part of the node is free, beyond what repairs need.

@@ -86,6 +86,7 @@ struct RecordLog::Shared : std::enable_shared_from_this<Shared> {
   Shared(Machine machine, Signal& filled) : machine(machine), filled(&filled) {}
 
   bool accept(OwnerId owner, Admission& host, pb::LedgerRecord& record, const Bytes& encoded);
+  void write_when_due();
   void write_next_batch();
   void end_write(const Result<>& written);
   void wake_loop();
@@ -102,6 +103,8 @@ struct RecordLog::Shared : std::enable_shared_from_this<Shared> {
   pb::LoggedRecords next;
   uint64_t next_bytes = 0;
   bool is_writing = false;  // The batch before the next.
+  Time next_due;
+  bool awaits_due = false;  // A timer will write the next batch.
   std::set<std::pair<uint64_t, Writer*>> waiting;
   uint64_t written_bytes = 0;
 };
@@ -125,11 +128,27 @@ bool RecordLog::Shared::accept(OwnerId owner, Admission& host, pb::LedgerRecord&
   next.add_owners(std::to_underlying(owner));
   next.add_records(encoded);
   next_bytes = bytes;
-  if (!is_writing) write_next_batch();
+  if (!is_writing && !awaits_due) write_when_due();
   return true;
 }
 
+// A host has one record in flight to each witness, and puts all that has happened meanwhile into
+// the next. So spacing the batches bounds this node's work, however many hosts are busy
+// (journal/2752).
+void RecordLog::Shared::write_when_due() {
+  if (next_due <= machine.loop.now() + tuning::kMinRecordBatchDelay) return write_next_batch();
+  awaits_due = true;
+  machine.loop.post_from_any_thread([self = shared_from_this(), due = next_due] {
+    self->machine.loop.at(due, [self] {
+      const std::scoped_lock lock(self->mutex);
+      self->awaits_due = false;
+      if (!self->is_closed) self->write_next_batch();
+    });
+  });
+}
+
 void RecordLog::Shared::write_next_batch() {
+  next_due = machine.loop.now() + next.records_size() * tuning::kTimePerLoggedRecord;
   const bool was_half_full = is_half_full();
   std::vector<NvmWrite> writes = ring.append(next_batch++, next);
   if (is_half_full() && !was_half_full) wake_loop();
@@ -159,7 +178,7 @@ void RecordLog::Shared::end_write(const Result<>& written) {
     const auto [batch, writer] = waiting.extract(waiting.begin()).value();
     writer->wake(batch, !is_closed);
   }
-  if (next_bytes > 0 && !is_closed) write_next_batch();
+  if (next_bytes > 0 && !is_closed) write_when_due();
 }
 
 void RecordLog::Shared::wake_loop() {

@@ -1,7 +1,8 @@
 // A write-ahead log for the records that hosts send at every commit: heads, and differences to
 // catalogs. The connections' threads append to it, and one write makes a whole batch durable. So
-// these records wait neither for the node's loop nor for segments. Many times a second, the loop
-// *folds* each host's records into one, and moves that to the journal.
+// these records wait neither for segments nor, unless many hosts are busy, for the node's loop.
+// Many times a second, the loop *folds* each host's records into one, and moves that to the
+// journal.
 //
 // It is only a shortcut. It takes records of a host that the loop has *admitted*, in that epoch,
 // and leaves every other case to the loop. A pool node owns one, and calls it from its loop. Each

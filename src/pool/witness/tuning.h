@@ -25,6 +25,11 @@ constexpr int kMaxRecordLogReads = 3;
 // Its records are folded this long after the first, or once it is half full. Each fold costs the
 // loop one update for each host.
 constexpr Duration kRecordFoldInterval = 100ms;
+// The next batch is written this long after the last, for each record of that one. So a node takes
+// 20,000 a second at most, and 200 busy hosts have a round every 10 ms. A shorter delay than the
+// second is skipped, so four writers or fewer are never delayed.
+constexpr Duration kTimePerLoggedRecord = 50us;
+constexpr Duration kMinRecordBatchDelay = 200us;
 
 // Repair keeps a catalog or a manifest on this many nodes. One of them may only say that it has it.
 constexpr size_t kLedgerCopies = 3;

@@ -47,6 +47,8 @@ void add_size_options(CLI::App& command, FleetOptions& options) {
           "The kind that the hosts run")
       ->check(CLI::IsMember({"memory", "nbd"}))
       ->default_str("memory");
+  add_number_option(command, "--vms", options.vms, {1, 30},
+                    "That share each host's pages and load");
   command.add_flag("--storm", options.storm, "A quarter of the hosts overflow into the pool");
   add_number_option(command, "--senders", options.senders, {0, kHostBounds.second},
                     "Further hosts that storm cheaply, by only uploading segments");

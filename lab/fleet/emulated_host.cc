@@ -28,7 +28,7 @@ void EmulatedHost::start_probe(const RunClock& clock) {
 }
 
 void EmulatedHost::open_vm(const VmBackends& backends) {
-  vms_.emplace_back(loop_, backends.memory, config_.id * HostShape::kVms + vms_.size(), shape_,
+  vms_.emplace_back(loop_, backends.memory, config_.id * shape_.vms + vms_.size(), shape_,
                     figures_);
 }
 
@@ -54,7 +54,7 @@ Task<Result<>> EmulatedHost::start(const RunClock& clock) {
                     "for each run ({})",
                     host_name(config_.id), done.error().message));
   }
-  while (done && vms_.size() < HostShape::kVms) {
+  while (done && vms_.size() < shape_.vms) {
     pb::VmSpec spec;
     spec.set_name(fmt::format("vm{}-{}", config_.id, vms_.size()));
     spec.set_size_bytes(shape_.vm_pages() * kPageSize);

@@ -29,9 +29,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetReport::RequestTotals, count, bytes, lat
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SecondFigures, offered, done, longest_read, longest_write,
                                    uploaded_bytes)
 // Only those that all parts must share.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetOptions, hosts, pool_nodes, has_swap_disks, rate, storm,
-                                   storm_rate, senders, sender_bytes, warmup_seconds, seconds,
-                                   host_nvm, storm_nvm)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetOptions, hosts, pool_nodes, vms, has_swap_disks, rate,
+                                   storm, storm_rate, senders, sender_bytes, warmup_seconds,
+                                   seconds, host_nvm, storm_nvm)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetReport::Cpu, cores, busiest_thread)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetReport::WorkTotals, offered, done, finished, latency)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetReport, options, hosts, pool_nodes, pool_written_bytes,

@@ -6,13 +6,13 @@
 namespace tierswap {
 namespace {
 
-constexpr uint32_t kHotPages = 64;
+constexpr uint32_t kHotPagesOfHost = 1920;
 constexpr uint64_t kMinHostNvmBytes = 16 * kMiB;  // For a second's work in the pool, and more.
 constexpr uint64_t kPoolNodeReserveBytes = 128 * kMiB;
 constexpr uint64_t kBytesKeptBySender = 16 * kMiB;  // Stored, or on their way.
 
-uint32_t pages_of_each_vm(uint64_t packed_bytes) {
-  return packed_bytes / HostShape::kPackedPageBytes / HostShape::kVms;
+uint32_t pages_of_each_vm(uint64_t packed_bytes, uint32_t vms) {
+  return packed_bytes / HostShape::kPackedPageBytes / vms;
 }
 
 uint64_t pool_node_bytes(const FleetOptions& options) {
@@ -22,7 +22,7 @@ uint64_t pool_node_bytes(const FleetOptions& options) {
     const HostShape shape(options, host);
     const uint64_t vm_bytes = shape.vm_pages() * kPageSize;
     Footprint vms;
-    for (uint32_t vm = 0; vm < HostShape::kVms; ++vm) vms += Footprint::of_vm(vm_bytes, vm_bytes);
+    for (uint32_t vm = 0; vm < shape.vms; ++vm) vms += Footprint::of_vm(vm_bytes, vm_bytes);
     backing += pool_backing(vms, shape.nvm_bytes, shape.overbook);
   }
   // Two copies fill two fifths of it. In a fuller pool, hosts would keep asking for grants, and put
@@ -43,14 +43,15 @@ Result<> check(const FleetOptions& options) {
 }
 
 HostShape::HostShape(const FleetOptions& options, uint32_t host)
-    : nvm_bytes(options.host_nvm),
+    : vms(options.vms),
+      nvm_bytes(options.host_nvm),
       overbook(static_cast<double>(kPageSize) / kPackedPageBytes),
-      cold{0, pages_of_each_vm(nvm_bytes * 9 / 8)},
-      hot{cold.end(), options.has_swap_disks ? kHotPages : 0},
+      cold{0, pages_of_each_vm(nvm_bytes * 9 / 8, vms)},
+      hot{cold.end(), options.has_swap_disks ? kHotPagesOfHost / vms : 0},
       storm{hot.end(), 0} {
   if (!options.storms(host)) return;
   nvm_bytes = std::max(nvm_bytes, options.storm_nvm);
-  storm.count = 2 * pages_of_each_vm(nvm_bytes * 3 / 2);
+  storm.count = 2 * pages_of_each_vm(nvm_bytes * 3 / 2, vms);
   overbook *= 1.5;
 }
 

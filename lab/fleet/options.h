@@ -20,6 +20,8 @@ inline constexpr size_t kSegmentsInFlightOfSender = 4;
 struct FleetOptions {
   uint32_t hosts = 16;
   uint32_t pool_nodes = 4;
+  // Of each host. Fewer have the same pages and load, and are admitted sooner.
+  uint32_t vms = 30;
   bool has_swap_disks = false;  // Otherwise memory guests.
   // Pool pages that each host reads a second, and as many that it changes. They are a tenth of its
   // swap-ins and swap-outs.
@@ -51,12 +53,12 @@ Result<> check(const FleetOptions& options);
 
 // One host's VMs, which are all alike.
 struct HostShape {
-  static constexpr uint32_t kVms = 30;
   static constexpr uint64_t kPackedPageBytes = kPageSize / 2;
 
   HostShape(const FleetOptions& options, uint32_t host);
   uint32_t vm_pages() const { return storm.end(); }
 
+  uint32_t vms = 0;
   uint64_t nvm_bytes = 0;
   double overbook = 0;
   PageRange cold;   // More than local NVM holds. Those that are in the pool are read and changed.

@@ -5,6 +5,7 @@
 
 #include "base/limits.h"
 #include "format/messages.pb.h"
+#include "registry/names.h"
 
 namespace tierswap {
 
@@ -30,16 +31,12 @@ class CountingNetwork::Counted final : public Connection {
   Counted(CountingNetwork& network, std::string address, std::unique_ptr<Connection> connection)
       : network_(network), address_(std::move(address)), connection_(std::move(connection)) {}
 
-  ~Counted() override {
-    for (const auto& [id, request] : open_) network_.note_end(peer(), request);
-  }
-
   const std::string& peer() const override { return connection_->peer(); }
   uint32_t protocol() const override { return connection_->protocol(); }
   void start(Callbacks callbacks) override {
     callbacks.on_message = [this, deliver = std::move(callbacks.on_message)](Bytes message) {
       if (const auto request = open_.extract(id_of(message)))
-        network_.note_end(peer(), request.mapped());
+        network_.note_reply(peer(), request.mapped());
       deliver(std::move(message));
     };
     connection_->start(std::move(callbacks));
@@ -74,21 +71,26 @@ CountingNetwork::Open CountingNetwork::count(const std::string& address, const B
   pb::Request request;
   ensure(request.ParseFromString(message), "a shard sends only requests");
   const auto* body = pb::Request::descriptor()->FindFieldByNumber(request.body_case());
-  const Open open{body ? body->index() : kWithoutBody, real_now()};
+  const bool reads_page = request.has_read_segment() && !request.read_segment().uncached() &&
+                          request.read_segment().length() <= kPageSize;
+  const Open open{body ? body->index() : kWithoutBody, real_now(), reads_page};
   if (!clock_.measures(open.sent_at)) return open;
-  RequestCount& sent = counts_.at(open.position);
+  RequestCount& sent = figures_.requests.at(open.position);
   ++sent.count;
   sent.bytes += message.size();
-  if (on_page_read && request.has_read_segment() && !request.read_segment().uncached() &&
-      request.read_segment().length() <= kPageSize)
-    on_page_read(address, message);
+  if (on_page_read && reads_page) on_page_read(address, message);
   return open;
 }
 
-void CountingNetwork::note_end(const std::string& node, const Open& request) {
+void CountingNetwork::note_reply(const std::string& node, const Open& request) {
   const Duration took = real_now() - request.sent_at;
   waits_[{node, request.position}] += took;
-  if (clock_.measures(request.sent_at)) counts_.at(request.position).latency.record(took);
+  SecondFigures* second = figures_.second_of(clock_, request.sent_at);
+  if (!second) return;
+  figures_.requests.at(request.position).latency.record(took);
+  if (!request.reads_page || took <= second->slowest_reply) return;
+  second->slowest_reply = took;
+  second->slowest_node = std::to_underlying(node_named(node).value_or(PoolNodeId{}));
 }
 
 std::string CountingNetwork::take_waits() {

@@ -12,8 +12,9 @@ namespace tierswap {
 
 class CountingNetwork final : public Network {
  public:
-  CountingNetwork(std::unique_ptr<Network> network, const RunClock& clock, RequestCounts& counts)
-      : network_(std::move(network)), clock_(clock), counts_(counts) {}
+  CountingNetwork(std::unique_ptr<Network> network, const RunClock& clock,
+                  GeneratorFigures& figures)
+      : network_(std::move(network)), clock_(clock), figures_(figures) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address, Acceptor acceptor) override {
     return network_->listen(address, std::move(acceptor));
@@ -38,14 +39,15 @@ class CountingNetwork final : public Network {
   struct Open {
     size_t position;  // In RequestCounts.
     Time sent_at;
+    bool reads_page = false;
   };
 
   Open count(const std::string& address, const Bytes& message);
-  void note_end(const std::string& node, const Open& request);
+  void note_reply(const std::string& node, const Open& request);
 
   std::unique_ptr<Network> network_;
   const RunClock& clock_;
-  RequestCounts& counts_;
+  GeneratorFigures& figures_;
   std::map<std::pair<std::string, size_t>, Duration> waits_;  // By the node and the position.
   Scope scope_;
 };

@@ -34,8 +34,7 @@ void EmulatedHost::open_vm(const VmBackends& backends) {
 
 // A promotion would change a pool page, and the DRAM tier would answer a read, so both are off.
 Task<Result<>> EmulatedHost::start(const RunClock& clock) {
-  if (const Result<> opened = machine_.open(config_, clock, figures_.requests); !opened)
-    co_return opened;
+  if (const Result<> opened = machine_.open(config_, clock, figures_); !opened) co_return opened;
   shard_ = std::make_unique<Shard>(
       machine_.seams(),
       ShardOptions{.cluster = config_.cluster,

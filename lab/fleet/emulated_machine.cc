@@ -15,7 +15,7 @@ EmulatedMachine::EmulatedMachine(LinuxLoop& loop, uint64_t nvm_bytes)
     : loop_(loop), nvm_(loop, nvm_bytes, kSyncTime) {}
 
 Result<> EmulatedMachine::open(const HostConfig& config, const RunClock& clock,
-                               RequestCounts& requests) {
+                               GeneratorFigures& figures) {
   if (const Result<> made = make_private_folder(config.runtime); !made) return made;
   auto rollback_marker = open_rollback_marker(config.runtime / "marker");
   if (!rollback_marker) return fail(rollback_marker);
@@ -26,7 +26,7 @@ Result<> EmulatedMachine::open(const HostConfig& config, const RunClock& clock,
   auto signer = make_key_signer(config.tls);
   if (!signer) return fail(signer);
   rollback_marker_ = std::move(*rollback_marker);
-  network_ = std::make_unique<CountingNetwork>(std::move(*network), clock, requests);
+  network_ = std::make_unique<CountingNetwork>(std::move(*network), clock, figures);
   etcd_ = std::move(*etcd);
   signer_ = std::move(*signer);
   return {};

@@ -14,7 +14,7 @@ class EmulatedMachine {
   EmulatedMachine(LinuxLoop& loop, uint64_t nvm_bytes);
 
   // It must succeed before any other call.
-  Result<> open(const HostConfig& config, const RunClock& clock, RequestCounts& requests);
+  Result<> open(const HostConfig& config, const RunClock& clock, GeneratorFigures& figures);
 
   Machine seams() { return {loop_, nvm_, *rollback_marker_, *network_, *etcd_, *signer_}; }
   CountingNetwork& network() { return *network_; }

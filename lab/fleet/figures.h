@@ -25,7 +25,7 @@ struct WorkFigures {
 struct RequestCount {
   uint64_t count = 0;
   uint64_t bytes = 0;
-  FlatHistogram latency;  // Until the reply, or the end of the connection.
+  FlatHistogram latency;  // Of those that got a reply.
 };
 // By the position of the body among the fields of pb::Request.
 using RequestCounts = std::array<RequestCount, 64>;
@@ -37,6 +37,9 @@ struct SecondFigures {
   Duration longest_read{};
   Duration longest_write{};
   uint64_t uploaded_bytes = 0;  // By storm senders, in that second.
+  // Of the reads that were sent then, and got a reply.
+  Duration slowest_reply{};
+  uint32_t slowest_node = 0;
 };
 inline constexpr size_t kMaxFleetSeconds = 3600;
 

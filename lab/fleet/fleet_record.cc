@@ -27,7 +27,7 @@ struct FleetRecord {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, buckets, max, sum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetReport::RequestTotals, count, bytes, latency)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SecondFigures, offered, done, longest_read, longest_write,
-                                   uploaded_bytes)
+                                   uploaded_bytes, slowest_reply, slowest_node)
 // Only those that all parts must share.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetOptions, hosts, pool_nodes, vms, has_swap_disks, rate,
                                    storm, storm_rate, senders, sender_bytes, warmup_seconds,

@@ -31,9 +31,14 @@ void add(FleetReport::Cpu& all, const FleetReport::Cpu& more) {
 }
 
 void add(SecondFigures& all, const SecondFigures& more) {
-  all = {all.offered + more.offered, all.done + more.done,
-         std::max(all.longest_read, more.longest_read),
-         std::max(all.longest_write, more.longest_write), all.uploaded_bytes + more.uploaded_bytes};
+  all.offered += more.offered;
+  all.done += more.done;
+  all.longest_read = std::max(all.longest_read, more.longest_read);
+  all.longest_write = std::max(all.longest_write, more.longest_write);
+  all.uploaded_bytes += more.uploaded_bytes;
+  if (more.slowest_reply <= all.slowest_reply) return;
+  all.slowest_reply = more.slowest_reply;
+  all.slowest_node = more.slowest_node;
 }
 
 Table work_table(const FleetReport& report) {
@@ -74,6 +79,8 @@ Json timeline_json(const FleetReport& report) {
     all.push_back({{"done", ratio(second.done, second.offered)},
                    {"longest_read_s", seconds(second.longest_read)},
                    {"longest_write_s", seconds(second.longest_write)},
+                   {"slowest_reply_s", seconds(second.slowest_reply)},
+                   {"slowest_node", second.slowest_node},
                    {"uploaded_bytes", second.uploaded_bytes}});
   }
   return all;

@@ -40,7 +40,7 @@ StormSender::StormSender(LinuxLoop& loop, HostConfig config, const FleetOptions&
       machine_(loop, kNvmBytes) {}
 
 Task<Result<>> StormSender::start(const RunClock& clock) {
-  Result<> done = machine_.open(config_, clock, figures_.requests);
+  Result<> done = machine_.open(config_, clock, figures_);
   if (!done) co_return done;
   const OwnerId owner{config_.id};
   stored_.emplace(machine_.seams(), ShardOptions{.cluster = config_.cluster,

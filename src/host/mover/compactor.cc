@@ -67,8 +67,9 @@ bool Compactor::may_free_segments() const {
 Task<> Compactor::compaction_loop() {
   for (;;) {
     const uint32_t refusals_before = consecutive_refusals_;
-    const bool is_due = may_free_segments() && (chooser_.is_needed() ||
-                                                (chooser_.is_useful() && !writer_.is_overloaded()));
+    const bool has_time = !writer_.is_overloaded() && !uploader_.is_pool_busy();
+    const bool is_due =
+        may_free_segments() && (chooser_.is_needed() || (chooser_.is_useful() && has_time));
     // A page that is taken back has its only copy on this disk. Until the first change, an operator
     // may still replace this disk with another copy of it.
     const uint64_t room = is_due && !writer_.is_unchanged() ? demoter_.room_to_take_back() : 0;
@@ -107,11 +108,22 @@ Task<> Compactor::probing_loop() {
   }
 }
 
+// A source is read whole, and needs no permit. Hosts often begin to compact together, and faults
+// would queue behind all their sources, so each reads one full segment's worth at a time.
 Task<MoveBatch> Compactor::collect_all(std::vector<Serial> names) {
   MoveBatch batch;
-  std::vector<Task<Result<>>> collecting;
-  for (const Serial name : names) collecting.push_back(collect(name, batch));
-  const std::vector<Result<>> collected = co_await gather(std::move(collecting));
+  std::vector<Result<>> collected;
+  for (auto name = names.begin(); name != names.end();) {
+    std::vector<Task<Result<>>> collecting;
+    for (uint64_t bytes = 0; name != names.end(); ++name) {
+      const Segment* segment = index_.segments().find(*name);
+      bytes += segment ? segment->bytes : 0;
+      if (!collecting.empty() && bytes > tuning::kMaxDemotionBatchBytes) break;
+      collecting.push_back(collect(*name, batch));
+    }
+    for (Result<>& one : co_await gather(std::move(collecting)))
+      collected.push_back(std::move(one));
+  }
   for (size_t i = 0; i < names.size(); ++i) {
     if (failed_with(collected[i], Code::lost)) {
       rare_path<"mover: a damaged segment stays">();

@@ -88,6 +88,17 @@ class Storm(FleetTest):
         pages_that_fit_without_a_free = 30 * 409
         self.assertGreater(figures["work"]["storm_writes"]["latency_us"]["count"] * 64, pages_that_fit_without_a_free)
 
+    def test_senders_store_all_their_segments_and_every_phase_is_timed(self) -> None:
+        tierswap(*self.command, "--senders", "2", "--sender-size", "16MiB", "--vms", "3")
+        figures = json.loads(self.result.read_text())
+        self.assertEqual((figures["wrong"], figures["lost"], figures["hosts"]), (0, 0, 2))
+        self.assertEqual(figures["senders"]["segment_us"]["count"], 16)
+        self.assertAlmostEqual(figures["senders"]["stored_bytes"] / (32 << 20), 1, delta=0.01)
+        for phase in ("start", "fill", "load", "storm", "check"):
+            self.assertEqual(figures["phases"][phase]["count"], 2, phase)
+        shares = [figures["machines"][0][name] for name in ("computing", "in_kernel", "stolen", "awaiting_disk", "idle")]
+        self.assertAlmostEqual(sum(shares), 1)
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -85,8 +85,12 @@ Task<> Copier::fly(Flight& flight, CopyOrder order, uint64_t bytes,
   } else if (!has_overtaken && !is_quick) {
     window_bytes_ = 2 * load;
   } else if (!has_overtaken && !targets.empty()) {  // A refusal is quick on any link.
-    window_bytes_ = std::max(window_bytes_, 8 * load);
+    window_bytes_ =
+        std::max({window_bytes_, 2 * load, std::min(8 * load, tuning::kBaseCopyWindowBytes)});
   }
+  // The copies queue somewhere, so more of them would only delay reads (journal/2751).
+  if (took > std::max(tuning::kCopyWindowTime, 2 * flight.fastest))
+    window_bytes_ = std::min(window_bytes_, std::max(load / 2, tuning::kBaseCopyWindowBytes));
   const uint64_t most = bytes_per_second_ / (1s / tuning::kCopyWindowTime);
   window_bytes_ =
       std::max<uint64_t>(1, std::min({window_bytes_, most, tuning::kMaxCopyWindowBytes}));

@@ -49,6 +49,18 @@ TEST_F(CopyingAtFullSize, KeepsItsRateAlthoughEachCopyTakesLongerThanItsShareOfT
   EXPECT_NEAR(rate / static_cast<double>(copy_bytes_per_second(kFullDiskBytes)), 1.1, 0.25);
 }
 
+TEST_F(CopyingAtFullSize, KeepsFewCopiesWaitingAtADiskThatIsSlowerThanItsRate) {
+  lose_second_copies(32);
+  pool.nodes[1].computer.disk.writing.bytes_per_second = 64 * kMiB;
+  uint64_t read = 0;
+  pool.nodes[0].computer.disk.on_read = [&](uint64_t, uint64_t length) { read += length; };
+  for (uint32_t copied = 1; copied <= 32; ++copied) {
+    await_copies(copied);
+    EXPECT_LE(read, pool.status(0).repaired_bytes() + 6 * kSegmentBytes);
+  }
+  EXPECT_EQ(pool.status(0).repaired_bytes(), 32 * kSegmentBytes);
+}
+
 TEST_F(CopyingAtFullSize, SendsOneSegmentAfterAnotherOverASlowLink) {
   lose_second_copies(8, kMiB);
   uint32_t segments_read = 0;

@@ -45,8 +45,10 @@ constexpr uint64_t kMaxSecondsToCopyDisk = 16384;
 // its rate while a copy takes no longer. More would make others queue longer at a busy disk.
 constexpr Duration kCopyWindowTime = 50ms;
 constexpr uint64_t kMaxCopyWindowBytes = 32 * kMiB;
-// After a copy that takes longer, the window grows only if a smaller one was no quicker, as beside
-// a slow disk.
+// The window falls back to this while copies take longer than that time, and twice the quickest.
+constexpr uint64_t kBaseCopyWindowBytes = 2 * kMiB;
+// After a copy that takes longer than this, the window grows only if a smaller one was no quicker,
+// as beside a slow disk.
 constexpr Duration kQuickCopyTime = 1s;
 // After a pause of this length the link may have changed, so the window starts small again.
 constexpr Duration kCopyWindowLifetime = 5s;

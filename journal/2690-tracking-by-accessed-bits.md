@@ -69,7 +69,8 @@ The pager's tests of races, huge pages and pinned stores pass on that kernel. Of
 ## Details
 
 - A huge page has one mark, on its first frame. The others always read as touched, so a cold range that khugepaged had collapsed would never have left. Frames that lie as a huge page's would are looked up in `/proc/kpageflags`.
-- A scan's time used to raise the price of prefetches, as a sign of busy cores. A block's bits take 5 ms, which would have stopped nearly all prefetching. Now only the wait for a worker counts, and a job reads 64 pages.
+- A scan's time used to raise the price of prefetches, as a sign of busy cores. A block's bits take 5 ms, which would have stopped nearly all prefetching. Now only the wait for a worker counts, and a job ends after 300 µs.
+- The bits of a range that was never marked are not read. A storm would otherwise read one for each of its pages, which is over a core beside guests that have marks (paper).
 - The kernel holds a reference to a frame while it looks at it. The search for pins may see that, which cancels one eviction. It cannot hide a pin, since it only raises the count.
 - Clearing a bit leaves the TLB alone, so a page whose entry stays cached can seem idle. Evictions flush it. An emulator cannot show how much this matters.
 - Without `CAP_SYS_ADMIN` the page table shows no frames, and blocks are unmapped as before.

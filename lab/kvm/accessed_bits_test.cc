@@ -15,8 +15,8 @@ TEST(AccessedBitsOfKvm, AProcessorsTouchesShowAndTakeNoFault) {
   constexpr PageRange kAll{0, 16384};
   const Fd file = create_memfd("ram", kAll.count * kPageSize).value();
   const Mapping ram = Mapping::without_huge_pages(file, kAll.count * kPageSize).value();
-  const PageUse use(PageUse::Files::of(Fd(::open("/proc/self", O_PATH | O_CLOEXEC))),
-                    ram.address());
+  PageUse use(PageUse::Files::of(Fd(::open("/proc/self", O_PATH | O_CLOEXEC))), ram.address(),
+              kAll.count);
   if (!use.has_accessed_bits()) GTEST_SKIP() << "it takes root, and idle page tracking";
   if (const Result<> usable = VirtualCpu::probe(); !usable) GTEST_SKIP() << usable.error().message;
   const auto processor = VirtualCpu::create(ram.bytes()).value();

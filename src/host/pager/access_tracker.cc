@@ -6,7 +6,9 @@ namespace tierswap {
 namespace {
 
 // Reading a page's accessed bit can take 20 µs, and a worker has other guests' prefetches to load.
-constexpr uint32_t kAccessedBitsPerJob = 64;
+// So a job reads this many at a time, and ends after this long.
+constexpr uint32_t kAccessedBitsAtOnce = 64;
+constexpr Duration kMaxScanJobTime = 300us;
 
 }  // namespace
 
@@ -44,18 +46,20 @@ Task<> AccessTracker::scan_loop() {
 // Reading a page table takes a lock of the guest's, so it is left to a worker. Only the waits for
 // that worker and for the loop show a lack of cores.
 Task<std::vector<bool>> AccessTracker::read(PageRange pages) {
-  const uint32_t most = memory_.has_accessed_bits() ? kAccessedBitsPerJob : pages.count;
+  const uint32_t most = memory_.has_accessed_bits() ? kAccessedBitsAtOnce : pages.count;
   std::vector<bool> touched;
   for (PageRange part{pages.first, 0}; part.end() < pages.end();) {
-    part = {part.end(), std::min(pages.end() - part.end(), most)};
+    const PageNo first = part.end();
     const Time began = loop_.now();
     Duration worked{};
     co_await workers_.offload([&] {
-      const Time started = loop_.now();
-      std::ranges::copy(memory_.touched(part), std::back_inserter(touched));
-      worked = loop_.now() - started;
+      for (const Time started = loop_.now(); part.end() < pages.end() && worked < kMaxScanJobTime;
+           worked = loop_.now() - started) {
+        part = {part.end(), std::min(pages.end() - part.end(), most)};
+        std::ranges::copy(memory_.touched(part), std::back_inserter(touched));
+      }
     });
-    prefetch_price_.note_work(part.count, loop_.now() - began - worked);
+    prefetch_price_.note_work(part.end() - first, loop_.now() - began - worked);
   }
   co_return touched;
 }

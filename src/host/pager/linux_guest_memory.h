@@ -162,7 +162,7 @@ class LinuxGuestMemory final : public GuestMemory {
   GuardedMapping versions_;  // Only saved pages are looked up, so a memfd stays sparse.
   bool has_file_of_versions_ = false;
   Fd process_;  // The guest's folder in /proc.
-  PageUse use_{PageUse::Files::of(process_), faults_.address()};
+  PageUse use_{PageUse::Files::of(process_), faults_.address(), faults_.pages()};
   BulkFaults bulk_faults_{process_};
   GuestCpuset cpuset_{process_};
   LinuxHugePages huge_pages_;

@@ -34,6 +34,11 @@ PageUse::Files PageUse::Files::of(const Fd& process) {
           std::move(flags)};
 }
 
+PageUse::PageUse(Files files, uint64_t address, uint32_t pages)
+    : files_(std::move(files)),
+      address_(address),
+      has_marks_(divide_up(pages, kPagesPerHugePage)) {}
+
 // Reading a word makes the kernel walk the page tables of each of its 64 frames that is marked,
 // whoever owns it. That is most of the cost, so no word is read twice.
 std::vector<bool> PageUse::touched(PageRange pages) const {
@@ -41,7 +46,7 @@ std::vector<bool> PageUse::touched(PageRange pages) const {
   std::map<uint64_t, uint64_t> words;
   for (const auto [frame, index] : mapped_pages(pages)) {
     touched[index] = true;
-    if (frame == 0) continue;
+    if (frame == 0 || !has_marks_[(pages.first + index) / kPagesPerHugePage]) continue;
     const auto [word, is_new] = words.try_emplace(frame / 64);
     if (is_new) word->second = read_word(files_.idle_bitmap, word->first);
     touched[index] = (word->second & bit_of(frame)) == 0;
@@ -49,11 +54,13 @@ std::vector<bool> PageUse::touched(PageRange pages) const {
   return touched;
 }
 
-bool PageUse::mark_idle(PageRange pages, const std::vector<bool>& which) const {
+bool PageUse::mark_idle(PageRange pages, const std::vector<bool>& which) {
   std::map<uint64_t, uint64_t> words;
   for (const auto [frame, index] : mapped_pages(pages)) {
     if (frame == 0) return false;
-    if (which[index]) words[frame / 64] |= bit_of(frame);
+    if (!which[index]) continue;
+    words[frame / 64] |= bit_of(frame);
+    has_marks_[(pages.first + index) / kPagesPerHugePage] = true;
   }
   return std::ranges::all_of(words, [this](const auto& word) {
     return ::pwrite(files_.idle_bitmap.get(), &word.second, sizeof word.second,

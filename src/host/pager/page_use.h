@@ -10,6 +10,7 @@
 // for a pin, which cancels one eviction, and can never hide one.
 #pragma once
 
+#include <atomic>
 #include <vector>
 
 #include "base/ids.h"
@@ -30,14 +31,14 @@ class PageUse {
   };
 
   // `address` is that of the guest's first page.
-  PageUse(Files files, uint64_t address) : files_(std::move(files)), address_(address) {}
+  PageUse(Files files, uint64_t address, uint32_t pages);
 
   bool can_read_page_table() const { return bool(files_.page_table); }
   bool has_accessed_bits() const { return files_.idle_bitmap && files_.frame_flags; }
 
   // These two implement GuestMemory's.
   std::vector<bool> touched(PageRange pages) const;
-  bool mark_idle(PageRange pages, const std::vector<bool>& which) const;
+  bool mark_idle(PageRange pages, const std::vector<bool>& which);
 
  private:
   struct MappedPage {
@@ -50,6 +51,9 @@ class PageUse {
 
   const Files files_;
   const uint64_t address_;
+  // For each range of a huge page's size: whether this has ever marked a page in it. A storm fills
+  // other ranges, and has no time to read their bits.
+  std::vector<std::atomic<bool>> has_marks_;
 };
 
 }  // namespace tierswap

@@ -31,7 +31,8 @@ class PageUseOnFiles : public testing::Test {
   }
   PageUse use(bool has_bitmap = true) const {
     return {{copy(page_table_), has_bitmap ? copy(bitmap_) : Fd(), copy(flags_)},
-            kFirstEntry * kPageSize};
+            kFirstEntry * kPageSize,
+            2 * kPagesPerHugePage};
   }
 
   const Fd page_table_ = create_memfd("pagemap", kMiB).value();
@@ -48,8 +49,18 @@ TEST_F(PageUseOnFiles, WithoutAccessedBitsEachMappedPageIsTouched) {
 TEST_F(PageUseOnFiles, OnlyTheChosenPagesAreMarked) {
   for (const auto [page, frame] : {std::pair{5, 700}, {6, 701}, {7, 703}, {8, 90}})
     map(page, frame);
-  ASSERT_TRUE(use().mark_idle({4, 5}, {true, true, false, true, true}));
-  EXPECT_EQ(use().touched({4, 5}), (Bits{false, false, true, false, false}));
+  PageUse marking = use();
+  ASSERT_TRUE(marking.mark_idle({4, 5}, {true, true, false, true, true}));
+  EXPECT_EQ(marking.touched({4, 5}), (Bits{false, false, true, false, false}));
+}
+
+TEST_F(PageUseOnFiles, TheBitsOfARangeThatWasNeverMarkedAreNotRead) {
+  map(0, 700);
+  map(kPagesPerHugePage, 900);
+  put(bitmap_, 900 / 64, UINT64_MAX);
+  PageUse marking = use();
+  ASSERT_TRUE(marking.mark_idle({0, 1}, {true}));
+  EXPECT_EQ(marking.touched({kPagesPerHugePage, 1}), Bits{true});
 }
 
 // As for a daemon without CAP_SYS_ADMIN. Its guests must then be unmapped.
@@ -62,10 +73,11 @@ TEST_F(PageUseOnFiles, HiddenFramesCannotBeMarked) {
 TEST_F(PageUseOnFiles, AHugePageHasOneMarkAndItsSplitPartsHaveTheirOwn) {
   constexpr uint64_t kHead = 2 * kPagesPerHugePage;
   for (PageNo page = 0; page < kPagesPerHugePage; ++page) map(page, kHead + page);
-  put(bitmap_, kHead / 64, 1);
-  EXPECT_EQ(use().touched({100, 2}), Bits(2, true));
+  PageUse marking = use();
+  ASSERT_TRUE(marking.mark_idle({0, 1}, {true}));
+  EXPECT_EQ(marking.touched({100, 2}), Bits(2, true));
   put(flags_, kHead + 100, uint64_t{1} << KPF_THP);
-  EXPECT_EQ(use().touched({100, 2}), Bits(2, false));
+  EXPECT_EQ(marking.touched({100, 2}), Bits(2, false));
 }
 
 // `make test-page-idle` has a kernel for these.
@@ -82,7 +94,7 @@ class PageUseOnLinux : public testing::Test {
   volatile char& byte(PageNo page) const { return *ram_.as<char>(page * kPageSize); }
 
   // The kernel leaves the TLB alone when it clears accessed bits.
-  void mark_all_idle() const {
+  void mark_all_idle() {
     ASSERT_TRUE(use_.mark_idle(kAll, Bits(kAll.count, true)));
     ASSERT_EQ(::mprotect(ram_.as<char>(), kHugePageSize, PROT_NONE), 0);
     ASSERT_EQ(::mprotect(ram_.as<char>(), kHugePageSize, PROT_READ | PROT_WRITE), 0);
@@ -96,8 +108,8 @@ class PageUseOnLinux : public testing::Test {
 
   const Fd file_ = create_memfd("ram", kHugePageSize).value();
   const Mapping ram_ = Mapping::aligned(file_, kHugePageSize).value();
-  const PageUse use_{PageUse::Files::of(Fd(::open("/proc/self", O_PATH | O_CLOEXEC))),
-                     ram_.address()};
+  PageUse use_{PageUse::Files::of(Fd(::open("/proc/self", O_PATH | O_CLOEXEC))), ram_.address(),
+               kAll.count};
 };
 
 TEST_F(PageUseOnLinux, EachTouchShowsUntilTheNextMarkAndTakesNoFault) {

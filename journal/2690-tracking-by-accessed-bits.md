@@ -64,7 +64,7 @@ Scans are twice as fast, and not four times. At the steady load that reads 27,00
 
 So the minor faults go, 3% of the misses too, and the daemon works about two fifths more. An emulator's times are only a hint, and **stall was not measured on real KVM.** Whether the flushes cost a guest with several busy processors more than the faults did is open.
 
-The pager's tests of races, huge pages and pinned stores pass on that kernel. Of `tests.kernels.under_kvm`, one test ran, on a machine with five times as many runnable threads as cores. Its guest's words were right until etcd's answers timed out after the first crash, and it failed there.
+The pager's tests of races, huge pages and pinned stores pass on that kernel. **`tests.kernels.under_kvm` was not seen to pass.** One of its tests ran, on a machine with three to five runnable threads for each core. Once with the bitmap and once without, its Linux guest's words were right until etcd's answers timed out after a crash, and it failed there. A third run, with the bitmap, was stopped after 15 minutes.
 
 ## Details
 

@@ -1,5 +1,6 @@
 #include "journal/whole_blocks.h"
 
+#include <algorithm>
 #include <map>
 
 #include "journal/extents.h"
@@ -28,13 +29,17 @@ void align(NvmWrite& write, Blocks& blocks) {
     return block ? std::move(block.mapped()) : Bytes();
   };
   const uint64_t middle = round_up(write.offset, kBlockSize);
-  Bytes whole = take_block_around(write.offset);
-  const uint64_t offset = middle - whole.size();
-  whole.reserve(round_up(end, kBlockSize) - offset);
-  if (middle < block_of(end))
-    whole.append(write.data, middle - write.offset, block_of(end) - middle);
-  whole += take_block_around(end);
-  write = {offset, std::move(whole)};
+  const Bytes first = take_block_around(write.offset);
+  const ByteView inner = middle < block_of(end) ? write.data.view().substr(middle - write.offset,
+                                                                           block_of(end) - middle)
+                                                : ByteView();
+  const Bytes last = take_block_around(end);
+  // Since it is copied anyway, it goes where direct I/O can take it from.
+  SharedBytes whole = SharedBytes::aligned(first.size() + inner.size() + last.size());
+  for (auto at = whole.span().begin();
+       const ByteView part : {ByteView(first), inner, ByteView(last)})
+    at = std::ranges::copy(part, at).out;
+  write = {middle - first.size(), std::move(whole)};
 }
 
 }  // namespace

@@ -25,6 +25,6 @@ Intake is compared with the better rate, and reads with the better p99.
 
 ## What it still gets wrong
 
-All nodes share one disk, so a read waits behind the writes of all of them. The nodes' processor time includes their idle work and the probe's reads, which is about 0.15 of a core each. That is 0.1 ns a byte at 1.5 GB/s, and 1 ns at 150 MB/s, so a starved run overstates the cost.
+All nodes share one disk, so a read waits behind the writes of all of them. The nodes' processor time includes their idle work and the fixed cost of each commit, so a run on a busy disk overstates the cost of a byte. At first it included the probe's reads too, about 0.2 of a core on each node. The probe now runs only in the first half, and the cost is counted in the second.
 
 The first version formatted the nodes' disks itself to get large extents. A setting in the cluster's plan replaced that.

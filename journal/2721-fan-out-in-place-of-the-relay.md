@@ -14,6 +14,16 @@ A host sent a segment to one node, which relayed it to a partner. [352](352-inta
 
 The third needs a new key for each pair, and keeps the sending and its copies, so it cannot reach fan-out's cost on the node.
 
+On processes, with `bench intake --nodes 2`, on a machine with a load of 50 to 120. Each pair ran one after the other. The cost includes the probe's reads, and the second row includes [the change to the copies](2722-from-the-socket-to-the-disk.md). A first trial of fan-out alone took a node from 2.5 to 3.1 ns down to 1.7 to 2.1.
+
+| ns for each stored byte, two runs | A node | The hosts | MB/s a node |
+|---|---|---|---|
+| Relay | 4.85; 6.06 | 1.84; 1.96 | 116; 84 |
+| Fan-out | 2.60; 3.37 | 1.76; 1.96 | 168; 112 |
+
+So the host pays no more processor time. Its link carries twice the bytes, which in Kestrel's storm is 4.3 Gbit/s in place of 2.1 (paper). A fault's request has its own connection, which the kernel sends first, and its answer travels the other way.
+**What a saturated link does to faults was not measured.** The test of a crawling link, on real TCP, passes unchanged.
+
 ## A permit for both nodes
 
 A first trial of fan-out failed two of the overload tests. With one slow disk, a guest waited 1.31 s. The first node had closed the permit when its own copy was durable, so its window towards a slow partner stayed wide open, and uploads queued in that partner.

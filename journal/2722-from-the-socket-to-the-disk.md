@@ -12,7 +12,23 @@ The sixteenth keeps an older rule: memory follows the bytes that have arrived, a
 
 Relayed puts and repairs keep their data in the request, because they are signed, passed on or mended. They are copied into aligned blocks on their connection's thread, so the writer copies nothing for them either.
 
+A segment of 1 MiB or more gets a buffer in huge pages, and up to 64 of those are kept for reuse. A node that has seen a storm so keeps up to 256 MiB.
+
 The default number of threads now rises with the cores to 26, where it stopped at 14. Thirteen receive segments, in place of seven.
+
+## Figures
+
+On processes, on a machine with a load of 50 to 120, where the disk held a node to 60 to 180 MB/s. So the fixed costs of a commit weigh ten times as much as they would at full rate, and only the ratios mean much.
+
+| ns for each stored byte | The disk's writer | The whole node |
+|---|---|---|
+| Before, two runs | 0.70; 0.86 | 4.85; 6.06 |
+| Fan-out, and written in place | 0.30; 0.41 | 2.60; 3.37 |
+| The same with [bounded writes](2723-reads-beside-long-transfers.md), three other runs | 0.37; 0.43; 0.68 | 2.66; 3.13; 3.62 |
+| And huge pages, at the same moments | 0.33; 0.28; 0.46 | 3.10; 2.67; 2.89 |
+
+In a profile before huge pages, the receiving threads had 62% of a node's samples: OpenSSL 16, the kernel 22 (of which 8 were wake-ups), the two checksums 9, and OpenSSL's two copies 8. Page faults and the allocator were down to about 2.
+The checksums are bound by memory, since a segment has left the cache by the time it is whole. Summing each record as it is decrypted would save about half of that, but the connection would have to know of blocks.
 
 ## Options that were not built
 

@@ -12,7 +12,7 @@ Simulated, one seed, with 32 hosts that offer ten times what four nodes take in.
 |---|---|---|---|
 | 50 ms | 0.34 | Yes | |
 | Twice the quickest recent upload | 0.98 | No: hosts differ twofold, and the other overload tests fail | 1.45 s |
-| **Five times the last seal's sync, within 50 to 300 ms** | 0.93 | 1,224 to 1,578 pages a host in 6 s, where a segment has 250 | 0.32 s |
+| **Five times the last seal's sync, within 50 to 300 ms** | 0.93 | 1,224 to 1,578 pages a host in 6 s | 0.32 s |
 
 The first two rows are of an earlier trial, with the relay. The second fails because under overload no upload is quick. It takes the queue for a fixed cost, widens the window, and so lengthens the queue.
 
@@ -21,6 +21,18 @@ The first two rows are of an earlier trial, with the relay. The second fails bec
 The seal. It is the second sync of a commit, and writes only the superblocks, after the data has been synced. So it does not grow with the window. An upload waits for the commit under way and for its own, which is four syncs at most, and the fifth is room for the transfer.
 
 A node goes by its own disk only. So if one node alone has slow syncs, the others' windows towards it still shrink, which keeps uploads away from it. Where a sync takes under 10 ms, nothing changes.
+
+## What it costs, and a variant that lost
+
+A wider window moves part of the queue from the permits, where the host that has had least goes first, to the nodes' ports, where the first to come does. So hosts differ more in the short term. Simulated, over 10 s, one run each:
+
+| The window's time | Sync, ms | Share of the best | The least that a host does, over the most |
+|---|---|---|---|
+| **Five syncs, within 50 to 300 ms** | 20; 39; 40; 41 | 0.95; 0.93; 0.93; 0.93 | 0.91; 0.83; 0.84; 0.75 |
+| 50 ms and eight syncs, up to 240 ms | 20; 40; 41 | 0.96; 0.90; 0.91 | 0.71; 0.78; 0.84 |
+| The same, up to 300 ms | 40 | 0.95 | 0.67 |
+
+The variant was meant for a disk that is itself the limit, where a larger commit spreads its two syncs over more bytes. It gained nothing there: with syncs of 10 ms, the pool did 0.70 of what the disks can write, against 0.69. To do better, a commit's data would have to be written while the one before it syncs.
 
 ## Not done
 

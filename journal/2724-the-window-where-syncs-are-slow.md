@@ -24,13 +24,15 @@ A node goes by its own disk only. So if one node alone has slow syncs, the other
 
 ## What it costs, and a variant that lost
 
-A wider window moves part of the queue from the permits, where the host that has had least goes first, to the nodes' ports, where the first to come does. So hosts differ more in the short term. Simulated, over 10 s, one run each:
+A wider window moves part of the queue from the permits, where the host that has had least goes first, to the nodes' ports, where the first to come does. That is the likely reason why hosts differ more. Simulated, over 10 s, one run each:
 
 | The window's time | Sync, ms | Share of the best | The least that a host does, over the most |
 |---|---|---|---|
 | **Five syncs, within 50 to 300 ms** | 20; 39; 40; 41 | 0.95; 0.93; 0.93; 0.93 | 0.91; 0.83; 0.84; 0.75 |
 | 50 ms and eight syncs, up to 240 ms | 20; 40; 41 | 0.96; 0.90; 0.91 | 0.71; 0.78; 0.84 |
 | The same, up to 300 ms | 40 | 0.95 | 0.67 |
+
+The spread was first taken for chance. But over 20 s the first row has 0.84, 0.85 and 0.78 for 39 to 41 ms, so some hosts are favoured for good. The cause was not found. The test demands three quarters, and so has little margin.
 
 The variant was meant for a disk that is itself the limit, where a larger commit spreads its two syncs over more bytes. It gained nothing there: with syncs of 10 ms, the pool did 0.70 of what the disks can write, against 0.69. To do better, a commit's data would have to be written while the one before it syncs.
 

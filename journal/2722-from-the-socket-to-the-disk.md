@@ -27,6 +27,9 @@ On processes, on a machine with a load of 50 to 120, where the disk held a node 
 | The same with [bounded writes](2723-reads-beside-long-transfers.md), three other runs | 0.37; 0.43; 0.68 | 2.66; 3.13; 3.62 |
 | And huge pages, at the same moments | 0.33; 0.28; 0.46 | 3.10; 2.67; 2.89 |
 
+All but the last run of the last two rows include the probe's reads. Without those, the final code took 2.1 to 2.5 ns in five runs at 130 to 360 MB/s a node, with 0.18 to 0.30 on the writer and 0.22 to 0.33 on the loop. **That misses the target of 1.2 ns, and of 0.125 for any one thread.**
+How much of it is the busy machine is open: OpenSSL's share came to 0.45 ns there, where it takes 0.28 on an idle core.
+
 In a profile before huge pages, the receiving threads had 62% of a node's samples: OpenSSL 16, the kernel 22 (of which 8 were wake-ups), the two checksums 9, and OpenSSL's two copies 8. Page faults and the allocator were down to about 2.
 The checksums are bound by memory, since a segment has left the cache by the time it is whole. Summing each record as it is decrypted would save about half of that, but the connection would have to know of blocks.
 

@@ -10,11 +10,12 @@ Simulated, one seed, with 32 hosts that offer ten times what four nodes take in.
 
 | The window's time, when a sync takes 40 ms | Share of the best | Fair? | Longest wait |
 |---|---|---|---|
-| 50 ms | 0.34 | Yes | |
+| 50 ms, in 0.3.0 | 0.34 | Yes | |
+| 50 ms, with fan-out and [the larger least window](2543-the-least-window-of-uploads.md) | 0.67 | Yes | 0.22 s |
 | Twice the quickest recent upload | 0.98 | No: hosts differ twofold, and the other overload tests fail | 1.45 s |
 | **Five times the last seal's sync, within 50 to 300 ms** | 0.93 | 1,224 to 1,578 pages a host in 6 s | 0.32 s |
 
-The first two rows are of an earlier trial, with the relay. The second fails because under overload no upload is quick. It takes the queue for a fixed cost, widens the window, and so lengthens the queue.
+The first and the third row are of an earlier trial, with the relay. So the floor by itself gains 0.67 to 0.93. The third fails because under overload no upload is quick. It takes the queue for a fixed cost, widens the window, and so lengthens the queue.
 
 ## The choice
 
@@ -38,6 +39,6 @@ The variant was meant for a disk that is itself the limit, where a larger commit
 
 ## Not done
 
-A long round trip closes the window in the same way, from about 20 ms. A node does not know a host's round trip, and a heartbeat's includes the queue at the port, which is the second option's trap. The least round trip since the connection began would do. Within one data centre it is under a millisecond, so this was left.
+A long round trip closes the window in the same way, from about 20 ms. A node does not know a host's round trip, and a heartbeat's includes the queue at the port, which is the trap of the quickest upload. The least round trip since the connection began would do. Within one data centre it is under a millisecond, so this was left.
 
 The window also stays at its minimum where the network is saturated by other traffic, as on the test cluster of 400 hosts. That is intended, since a larger one would only queue.

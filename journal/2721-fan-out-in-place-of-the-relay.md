@@ -2,7 +2,7 @@
 
 ## The problem
 
-A host sent a segment to one node, which relayed it to a partner. [352](352-intake-again.md) kept that to spare the host's cores. Since then, a node may be broken into, so the host hashes and signs each put, and the partner hashes it again and signs a receipt. SHA-256 does 1.3 GB/s, where AES-GCM does 3.5. So the relay no longer spares the host anything, and it is a third of a node's work.
+A host sent a segment to one node, which relayed it to a partner. [352](352-intake-again.md) kept that to spare the host's cores. Since then, a node may be broken into, so the host hashes and signs each put, and the partner hashes it again and signs a receipt. SHA-256 does 1.3 GB/s, where AES-GCM does 3.5. So the relay spares the host much less, and it is a third of a node's work.
 
 ## Options
 
@@ -21,7 +21,16 @@ On processes, with `bench intake --nodes 2`, on a machine with a load of 50 to 1
 | Relay | 4.85; 6.06 | 1.84; 1.96 | 116; 84 |
 | Fan-out | 2.60; 3.37 | 1.76; 1.96 | 168; 112 |
 
-So the host pays no more processor time. Its link carries twice the bytes, which in Kestrel's storm is 4.3 Gbit/s in place of 2.1 (paper). A fault's request has its own connection, which the kernel sends first, and its answer travels the other way.
+The same on a quiet machine with 32 cores, with eight senders, in the order relay, fan-out, fan-out, relay. Fan-out here also has [bounded writes](2723-reads-beside-long-transfers.md):
+
+| ns for each stored byte, two runs | A node | The hosts | MB/s a node |
+|---|---|---|---|
+| Relay | 3.24; 3.30 | 1.30; 1.35 | 611; 548 |
+| Fan-out | 2.01; 2.07 | 1.73; 1.76 | 790; 712 |
+
+The busy machine had suggested that the host pays nothing, which was wrong. It pays a third more: 0.85 ns for each byte of a segment, or 0.23 of a core in Kestrel's storm (paper). The two nodes save 2.5 ns for that byte, and there are 8 of them to 100 storming hosts. So fan-out was chosen.
+
+The host's link carries twice the bytes, which in Kestrel's storm is 4.3 Gbit/s in place of 2.1 (paper). A fault's request has its own connection, which the kernel sends first, and its answer travels the other way.
 **What a saturated link does to faults was not measured.** The test of a crawling link, on real TCP, passes unchanged.
 
 ## A permit for both nodes

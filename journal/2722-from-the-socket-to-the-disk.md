@@ -28,7 +28,16 @@ On processes, on a machine with a load of 50 to 120, where the disk held a node 
 | And huge pages, at the same moments | 0.33; 0.28; 0.46 | 3.10; 2.67; 2.89 |
 
 All but the last run of the last two rows include the probe's reads. Without those, the final code took 2.1 to 2.5 ns in five runs at 130 to 360 MB/s a node, with 0.18 to 0.30 on the writer and 0.22 to 0.33 on the loop. **That misses the target of 1.2 ns, and of 0.125 for any one thread.**
-How much of it is the busy machine is open: OpenSSL's share came to 0.45 ns there, where it takes 0.28 on an idle core.
+
+On a quiet machine, with the probe's reads and without huge pages, two runs each:
+
+| ns for each stored byte | The node | The writer | The loop | The busiest receiving thread | MB/s of two nodes |
+|---|---|---|---|---|---|
+| Before | 3.24; 3.30 | 0.35; 0.37 | 0.17; 0.19 | 0.71; 0.71 | 1,222; 1,097 |
+| After | 2.01; 2.07 | 0.19; 0.20 | 0.16; 0.17 | 0.19; 0.20 | 1,580; 1,423 |
+
+So the first thread would now cap a node at 5 GB/s, where it was 1.4. The bare disk took 5.1 to 5.7 GB/s in long writes from huge pages, and 2.5 to 2.7 in writes of 256 KiB. **Intake is 27% of the first and 56% of the second, against a target of 80%.**
+No thread is over a sixth busy, so the nodes wait. The likely cause is that a commit's writes and its two syncs follow each other, with 1 MiB in flight. That was not traced on the quiet machine. On the busy one, the writer spent 39% of its time waiting for writes, and 35% in syncs.
 
 In a profile before huge pages, the receiving threads had 62% of a node's samples: OpenSSL 16, the kernel 22 (of which 8 were wake-ups), the two checksums 9, and OpenSSL's two copies 8. Page faults and the allocator were down to about 2.
 The checksums are bound by memory, since a segment has left the cache by the time it is whole. Summing each record as it is decrypted would save about half of that, but the connection would have to know of blocks.

@@ -30,3 +30,15 @@ A thread keeps at most 1 MiB in flight, in pieces of 256 KiB, and starts more wh
 
 By Little's law, 1 MiB carries 8 GB/s if a piece takes under 130 µs, which NVM does (paper). A network disk that takes a millisecond gets about 1 GB/s. A bound that adapts to the reads' latency would serve both, but it is another feedback loop beside the permits', and nothing measured here needs it.
 
+## The result
+
+`bench intake --nodes 2` on a quiet machine, two runs each. The second row also has [fan-out](2721-fan-out-in-place-of-the-relay.md), and stores 30% more. Both nodes write to one disk, so up to 2 MiB are in flight.
+
+| Beside full intake | Read p50, ms | Read p99, ms | Grant p99, ms |
+|---|---|---|---|
+| Before | 0.41; 0.65 | 13.0; 13.7 | 4.0; 4.9 |
+| After | 0.65; 0.69 | 3.4; 4.2 | 3.9; 4.3 |
+| The bare disk, in writes of 16 MiB | 5.3 to 6.0 | 6.0 to 9.4 | |
+| The bare disk, in writes of 256 KiB | 0.15 to 0.17 | 0.29 to 0.33 | |
+
+**That misses the target of 2 ms.** Grants never touch the disk and have the same p99, so what is left may lie in the threads or the probe, and not in the device. Reads beside repair were measured only with fio.

@@ -10,7 +10,7 @@ A profile showed why: each victim was read into a cleared buffer, packed into a 
 ## Method
 
 All figures are from processes. The storm is that of `flat-out.toml`, with `resident` at 16 to 32 MiB and `speed = 1`. Half of its pages are `numeric` and half are random, and its victims are neighbours.
-The *busy machine* had 32 virtual cores at a load of 80 to 160, and a shared disk. There the variants ran at the same moment, with 6 to 14 guests each. Time for a page rises when guests stall, so only runs in which the variants kept the same rate are compared. Five of eight such comparisons were dropped for that reason. Each of those favoured the newest variant by more than the figures below.
+The *busy machine* had 32 virtual cores at a load of 80 to 160, and a shared disk. There the variants ran at the same moment, with 6 to 14 guests each. Time for a page rises when guests stall, so only runs in which the variants kept the same rate are compared. Six of nine such comparisons were dropped for that reason. In those the newest variant was 9 to 57% ahead of the oldest. The variant "with all" also has the other changes of its day, which do little in this storm.
 The *idle machine* had nothing else to do, but its processors waited for real ones for 161 and 301 s in the two pairs of runs.
 
 ## Together

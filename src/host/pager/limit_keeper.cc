@@ -21,8 +21,9 @@ LimitKeeper::LimitKeeper(const MemoryBackend& backend, GuestMemory& memory, Fram
   set_limit(last.value_or(0));
   membership_.emplace(backend.budget, static_cast<User&>(*this), last.has_value(),
                       std::move(finder));
-  // While it was away, its vacant frames were free memory, and others may have borrowed them.
-  if (sharing_ == Sharing::machine) set_limit(std::min(frames_.limit(), frames_.held()));
+  // While it was away, its vacant frames were free memory, and others may have taken them.
+  if (sharing_ == Sharing::machine || membership_->is_enclosed())
+    set_limit(std::min(frames_.limit(), frames_.held()));
 }
 
 void LimitKeeper::set_limits(ResidentLimits limits) {

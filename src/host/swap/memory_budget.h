@@ -64,6 +64,7 @@ class MemoryBudget {
     void update();
     // The user is about to hold up to this much beyond its limit. The published budget covers it.
     void set_overdraft(int64_t pages);
+    bool is_enclosed() const { return !enclosures_.empty(); }
 
    private:
     friend class MemoryBudget;

@@ -18,3 +18,15 @@ Beside the full steady load the rate was 57 to 102 MiB/s. Repair asks for no per
 
 The window is 19 MiB on a node of 6 TiB, and 3.2 on a small one. It still starts at one segment, and grows only while copies are quick, so a slow link is not filled for minutes ([bugs/567](bugs/567-c7-a-slow-link-is-taken-for-dead.md)).
 A refusal no longer makes it grow, since that is quick on any link. Nor does a copy that has overtaken others: the first version took its short time for that of the whole window, and put four segments on a link of 1 MiB/s. The figures from separate machines above are of that version.
+
+## Where the first version lost
+
+On a quiet machine, with 16 hosts and three nodes on one virtual disk, the window was worse in both of two pairs (processes):
+
+| | All copies back after | Read p99 | Longest read of each second |
+|---|---|---|---|
+| One segment at a time | 17.1 and 16.1 s | 5 and 12 ms | 4 to 10 ms |
+| The window, always second | 20.4 and 20.4 s | 163 and 188 ms | Up to 264 and 369 ms |
+
+That disk pauses after heavy writing, and the order was not swapped, so this may overstate the loss. But it showed a fault of the design: any copy that took under a second counted as quick, so 19 MiB stayed queued at a disk that was slower than the pace.
+Now the window halves, down to the former 2 MiB, whenever a copy takes over 50 ms and over twice as long as the quickest. Beyond 2 MiB it only doubles.

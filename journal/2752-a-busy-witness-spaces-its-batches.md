@@ -19,9 +19,15 @@ A node then takes 20,000 records a second at most, and 200 busy hosts have a rou
 
 | | Before | After |
 |---|---|---|
+| **64 hosts that write without a pause, on a disk that syncs in 50 µs** (simulation) | | |
+| Records a second at the witness | 225,000 | About 20,000 |
+| **48 hosts on four nodes that share a disk** (processes, quiet machine, one pair, in this order) | | |
+| Records a second, a host; cores a node | 939; 2.38 | 869; 2.25 |
+| Write p50; p99 | 12; 178 ms | 13; 335 ms |
 | **400 hosts at half of their load, on separate machines** ([2753](2753-four-hundred-hosts-on-eight-nodes.md); one run each, and the second has repair's window too) | | |
 | Records a second, a host | 292 | 246 |
 | Cores a node | 2.73 | 2.58 |
 | Read p50; write p50 | 13.7; 29.9 ms | 10.6; 32.5 ms |
 
-A round trip takes 10 ms on that network, which makes hosts batch anyway. So it gains little there.
+**On real processes it has gained only 5% of a node's cores so far.** A slow disk or a round trip of 10 ms makes hosts batch anyway, so those nodes took 10,000 to 15,000 records a second, and met the wait only in bursts. It is for NVM and a fast network, which only the simulator has here.
+The doubled p99 on one machine is unexplained. That disk pauses after heavy writing, the spaced run came second, and its read p99 doubled too.

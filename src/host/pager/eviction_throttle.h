@@ -49,8 +49,6 @@ class EvictionThrottle {
   void set_frames_awaited(uint32_t pages) { awaited_ = pages; }
   void on_victims_chosen(uint32_t pages);
   void on_swap_out(Duration took);
-  // For pages that did not have to wait for the pool, whose delay says nothing of a queue here.
-  void on_stored_locally(size_t pages, Duration took) { window_.on_stored(pages, took); }
   void on_eviction_ended();
 
   uint32_t victims() const { return victims_; }  // Those in flight.

@@ -179,7 +179,7 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   PrefetchCounts prefetches;
   StallMeter stall;
   std::function<void(std::span<const PageCopy>)> on_direct_read;  // Set it before a guest attaches.
-  EvictionWindow window{[] { return Duration(); }, [] { return INT64_MAX; }};
+  EvictionWindow window{[] { return EvictionWindow::DriveTimes(); }, [] { return INT64_MAX; }};
   Gate reads;
   Gate writes;
   Gate frees;

@@ -7,12 +7,24 @@ namespace {
 
 TEST(EvictionWindow, NarrowsBeforeLocalNvmIsFullAndNeverCloses) {
   int64_t room = 1'000'000;
-  const EvictionWindow window([] { return 1ms; }, [&] { return room; });
+  const EvictionWindow window([] { return EvictionWindow::DriveTimes{.commit = 1ms}; },
+                              [&] { return room; });
   EXPECT_EQ(window.share(), tuning::kMaxEvictionWindowPages);
   room = 1000;
   EXPECT_EQ(window.share(), 1000);
   room = -1000;
   EXPECT_EQ(window.share(), tuning::kMinEvictionWindowPages);
+}
+
+uint32_t share_at(EvictionWindow::DriveTimes times) {
+  return EvictionWindow([=] { return times; }, [] { return 1'000'000; }).share();
+}
+
+TEST(EvictionWindow, WidensForSlowSyncsButNotForSlowWrites) {
+  EXPECT_EQ(share_at({.commit = 2ms, .sync = 100us}), 4096);
+  EXPECT_NEAR(share_at({.commit = 10ms, .sync = 5ms}), 4096 + 262 * 20, 1);
+  EXPECT_EQ(share_at({.commit = 35ms, .sync = 15ms}), 16384);
+  EXPECT_EQ(share_at({.commit = 200ms, .sync = 15ms}), 4096);
 }
 
 }  // namespace

@@ -60,12 +60,14 @@ constexpr Duration kSpentBudgetStep = 5s;
 constexpr Duration kThrottleShowsFor = 5s;
 
 // The bounds on the evictions that a host has in flight. At 131,000 swap-outs a second the upper
-// one is 31 ms of them, and on a disk whose syncs take 100 ms it allows about 20,000 a second.
+// one is 31 ms of them.
 constexpr double kMinEvictionWindowPages = 256;
 constexpr double kMaxEvictionWindowPages = 4096;
+// While they wait for the drive's syncs, more may be in flight: enough for twice Kestrel's storm,
+// in pages a second, up to a limit. The snapshots of all 16,384 take up to 130 MiB.
+constexpr double kPeakEvictionRate = 262'000;
+constexpr double kMaxEvictionPagesForSyncs = 12288;
 // A guest's share when the window is full.
 constexpr double kMinEvictionSharePages = 16;
-// A swap-out that has queued for longer narrows the window, and any other widens it.
-constexpr Duration kMaxEvictionQueueTime = 20ms;
 
 }  // namespace tierswap::tuning

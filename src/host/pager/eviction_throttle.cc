@@ -31,7 +31,10 @@ uint32_t Headroom::low(uint32_t max_frames) const {
                                        (is_slow_ ? early : max_frames / 2) + 1);
   const double for_growth =
       growth_ * seconds(tuning::kGrowthHeadroomTime) / seconds(tuning::kGrowthRateTime);
-  return std::max(for_bursts, std::min(static_cast<uint32_t>(for_growth), early));
+  const uint64_t for_its_size = std::max(tuning::kMinGrowthHeadroomLimit,
+                                         first_touches_ / tuning::kFirstTouchesPerGrowthFrame);
+  return std::max<uint32_t>(
+      for_bursts, std::min<uint64_t>({static_cast<uint64_t>(for_growth), for_its_size, early}));
 }
 
 uint32_t Headroom::high(uint32_t max_frames) const {

@@ -180,6 +180,10 @@ constexpr Duration kFaultBurstDecayTime = 10s;
 // second time. They carry it through a pause of the drive.
 constexpr Duration kGrowthHeadroomTime = 400ms;
 constexpr Duration kGrowthRateTime = 1s;
+// When it stops growing, as many pages have left needlessly. So beyond this many frames it gets one
+// for each so many pages that it has ever touched.
+constexpr uint64_t kMinGrowthHeadroomLimit = 1024;
+constexpr uint64_t kFirstTouchesPerGrowthFrame = 32;
 
 // A larger batch would keep a worker from other guests' prefetches for over a millisecond.
 constexpr uint32_t kMaxEvictionBatchPages = 64;
@@ -214,8 +218,6 @@ constexpr Duration kFaultOverhead = 30us;
 constexpr Duration kPrefetchCost = 5us;
 // A guest that gains from memory is given the frames that it would fill in this time.
 constexpr Duration kGrowthHorizon = 300ms;
-// Tying the pace of prepaging to a guest's misses bounds the waste when a burst of them soon ends.
-constexpr double kPrepagedPagesPerRefault = 8;
 // Prepaging fills a guest's queue of prefetches only this far, so that the others have room.
 constexpr int64_t kMaxQueuedPrepagedPages = kMaxQueuedPrefetchPages * 3 / 4;
 // Unless an operator sets its minimum, a guest keeps one part in this many of its entitlement.

@@ -12,7 +12,7 @@ Uncommitted drops fill the list of 768. `Ledger::await_reach` takes that for a f
 
 ## Fix
 
-A full list is no failure while some of its drops await their commit and the pool is in reach.
+The timeout stands still while a slow drive is at work, as that of a write that waits for room does. The first fix had a rule of its own for drops that await their commit.
 
 ## Test
 

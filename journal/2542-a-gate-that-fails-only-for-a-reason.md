@@ -46,6 +46,7 @@ On processes, from a fresh clone, on 32 cores.
 |---|---|
 | 8dfb9ce8 | 39 minutes, beside other work. 5,602 passed and 3 failed, all in the simulator and all repeatable: the overloaded pool twice ([2543](2543-the-least-window-of-uploads.md)), and seed 738 ([N2544](bugs/2544-n2544-an-outage-makes-a-lost-witness.md)). No test of processes failed |
 | c399604a | 30 minutes, with a warm ccache and a little other work: 1 to build, 12 to compute and 18 for processes. 5,611 passed, and the linter refused one doubled `#include`. No test of processes failed |
+| ce7bcd44 | 26 minutes. No failure |
 
 So there are not yet four clean runs in a row. A run with an empty ccache, and one on two cores, were not made. The computing phase ends with one sanitized suite of 500 s, which should start first.
 `make test-quick` took 2 minutes beside other work. After N2501's fix, `thin_vm_test.SmallerDiskTest` and the test of `streaming_test` that had failed each passed their soak. Most tests that the last fixes added have not been soaked.

@@ -35,9 +35,20 @@ The cushion is absolute because it covers a time: a second of the storm. So a di
 
 Both of our runs had pauses of the disk of 0.4 s. In an earlier pair, while the VM's processors were being stolen and half of the storm was done, this change took the bytes from 1.25 to 0.51 and the pool's time from 33 to 8 µs.
 
+Later, 1e64a8c9 ran once each. It also has sixteen workers, a cheaper path to local NVM, and uploads that go to both nodes at once, so no figure is of one change.
+
+| | Stall, % | Swap-out median; p99.9; longest, ms | Bystanders' fault p99, ms | Local NVM | µs a page | Bytes | The processors' wait for real ones, s |
+|---|---|---|---|---|---|---|---|
+| `kestrel`, with a warm-up of 50 s in place of 25 | **1.5** | 9; 25; 33 | 0.35 | 83 to 86% | 75 + 15 | 1.04 | 35 |
+| `surge` | 44.9 | 27; 891; 935 | 2.2 | 25 to 91% | 88 + 27 | 2.04 | 94 |
+
+The first had no pause of the disk and no waits for a frame to speak of: its stall is first touches. The longer warm-up was meant to rest the disk after the fill. One run does not show that this ended the pauses, and the scenario is unchanged.
+Its bytes show that about two thirds of the storm's volume was still demoted, so spending room explains only a part of that gain.
+`surge` is worse than its three runs above, on a noisier machine and with pauses of 0.9 s. Whether any change contributed is not known. `kestrel-aged`, `kestrel-full`, `kestrel-double`, `overload` and the bare disk were not run on this commit.
+
 ## What it does not do
 
 **A host in its steady state gains nothing.** New records take free extents before the cleaner sweeps, so at Kestrel's steady load the free extents are gone within an hour (paper). The gain is for a host that has been filling up, and has not yet turned its disk over.
-Demotion at leisure picks cold pages, and so makes gaps too. That is probably why only 3% of the disk was spent in the run above.
+Demotion at leisure picks cold pages, and so makes gaps too. That is probably why only 3% of the disk was spent in the runs above.
 
 The next design would keep a tenth of the disk as free extents that only a storm may take, and refill it by whole extents. It costs either a tenth more pages in the pool, or a cleaner that works with 5% of garbage. Choosing between those needs a steady scenario on a disk of 10 GiB, which there is not yet.

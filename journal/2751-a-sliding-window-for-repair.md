@@ -30,3 +30,18 @@ On a quiet machine, with 16 hosts and three nodes on one virtual disk, the windo
 
 That disk pauses after heavy writing, and the order was not swapped, so this may overstate the loss. But it showed a fault of the design: any copy that took under a second counted as quick, so 19 MiB stayed queued at a disk that was slower than the pace.
 Now the window halves, down to the former 2 MiB, whenever a copy takes over 50 ms and over twice as long as the quickest. Beyond 2 MiB it only doubles.
+
+## The version that narrows
+
+| | One segment at a time | The window |
+|---|---|---|
+| **Eight hosts and three nodes on one disk** (processes; a quiet pair, and then a noisy one in the other order) | | |
+| MiB/s of the last survivor, with its first slow copies and up to 0.5 s of polling | 182; 133 | 322; 310 |
+| Read p99 | 1.7; 8.9 ms | 1.6; 3.2 ms |
+| **Beside 400 hosts at half of their load** (separate machines, one run each, on different sets) | | |
+| All copies back after | 39.5 s | 30.3 s, where the first version took 15.2 |
+
+At 310 MiB/s a full node's copies are back in about 45 minutes (paper). `plan` still forecasts from the pace of 384, which these runs of 2 s came within a fifth of. For nodes over 6 TiB it assumes a higher pace, which nothing has measured.
+
+**On saturated links the narrowing gives up most of the first version's gain.** Beside the full load, nodes copied 18 to 36 MiB/s, where that version had 57 to 102. A copy's time varies twofold there without any queue of repair's own, and the rule cannot tell the two apart.
+That leaves the links to the hosts, but would miss the hour by far. Permits for repair would let a node divide a saturated link on purpose, and are the next thing to try.

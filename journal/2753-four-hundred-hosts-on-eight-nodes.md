@@ -70,3 +70,39 @@ On average a host had 23 reads open, 0.9 records for its witnesses, 0.8 requests
 | The last node to repair | More work in the second run, 673 MiB against 492 to 572. A slower machine in the third, with 40% stolen |
 | The slowest reads | Not the loss, after which none took over 0.5 s for three seconds. They came when [all hosts began to compact](2754-compactions-that-begin-together.md) |
 | The changes that were not done | A fault. Seven nodes store 2 to 4% less than the hosts send, and repair takes its share first. A host here has 10 s of spare NVM, and then its writes wait up to 10 s for permits. A real host has hours |
+
+## The answer, after the changes
+
+These runs had hosts that send a segment to both nodes, the wider window of permits, both changes to compaction, and repair's window that narrows while copies queue.
+They were on another set of machines. Its links took 317 to 502 MB/s, and 407 on average, but its nodes were slower: each used 3.5 cores, and its tunnel was 90 to 97% busy. So the two sets do not show what any one change gains.
+
+**Still no.** Memory guests did all of their load in two runs of three, and only one of those had no read of over 1 s. The third collapsed. Swap disks did 27%, and all of half that load. No page was wrong, lost or refused in 58 million reads.
+
+| Run | Done: all; reads; changes | Read p50; p99; longest | Change p50; p99; longest | The storm |
+|---|---|---|---|---|
+| Memory guests, first | 1.000; 1.000; 1.000 | 32; 218; 1,910 ms | 0.7; 10; 183 ms | 120 MB/s |
+| Second | 1.000; 1.000; 1.000 | 26; 130; 529 ms | 0.8; 14; 162 ms | 100 MB/s |
+| Third | 0.53; 0.49; 0.58 | 972; 2,740; 5,100 ms | 1.5; 7,290; 19,180 ms | 85 MB/s |
+| Swap disks | 0.27; 1.000; 0.26 | 63; 290; 1,460 ms | 1,410; 4,220; 10,300 ms | 56 MB/s |
+| Swap disks at half of the load | 1.000; 1.000; 1.000 | 16; 100; 451 ms | 46; 211; 1,030 ms | 460 MB/s |
+
+Swap disks were run once at each load, since a second failure would have added nothing.
+
+| Phase, in the first of these runs | Limit, counted as above at 407 MB/s | Half | 90% | All, and its range in the three |
+|---|---|---|---|---|
+| Fill | 6.2 s | 13.3 s | 16.1 s | 18.0 s (13.2 to 26.5) |
+| Load | 65 s | 65.2 s | 65.3 s | 65.3 s (65.2 to 69.2) |
+| Storm | 1.4 s | 10.0 s | 11.7 s | 14.4 s (14.4 to 19.8) |
+| Repair | 12 s | 32.1 s | 36.9 s | 36.9 s (36.9 to over 45) |
+
+Those limits are too low, since they count only bytes, and the tunnel is nearly used up by the reads' small packets. Its nodes spent 26 to 29% on computing and 38 to 42% in the kernel, waited 4% for the disk, and idled 25%.
+
+| What stands in the way | The measurement that shows it |
+|---|---|
+| The test network | A node's tunnel is 93 to 96% busy in a run that succeeds, and the daemon's busiest thread 67%. Whether the daemon itself carries 400 hosts with swap disks is therefore still not known |
+| [Reads that collapse](bugs/2755-reads-collapse-on-saturated-links.md) once the links are saturated | In the third run, hosts sent 794 reads a second for 500 that were wanted |
+| Probably, compactions that begin together | The reads of 1.9 s came 26 to 30 s after the load began, as in [2754](2754-compactions-that-begin-together.md) |
+| Swap disks' uploads | Nodes stored 0.4 segments a second for each host, which needs 0.55. The hosts' machines were also 81 to 96% busy |
+| Repair gives way on a saturated link | 18 to 36 MiB/s a node; see [2751](2751-a-sliding-window-for-repair.md) |
+
+Not tried: 1,000 hosts on 20 nodes, a general power cut, and whether etcd's folder stops growing.

@@ -15,7 +15,7 @@ The benchmark's hosts start together, which real ones do not. But a storm that e
 |---|---|---|
 | As it was | 596; 2,880 ms, and 410; 2,440 ms | |
 | **One full segment's worth at a time** | 218; 1,210 ms (one run) | Chosen. Small segments are still read together |
-| **And no compaction that the host does not need, while the pool is busy** | See 2753 | Chosen. One that it needs, as in a tight pool, goes ahead |
+| **And no compaction that the host does not need, while the pool is busy** | Not measured alone. With other changes: 218; 1,910 ms, and 130; 529 ms | Chosen. One that it needs, as in a tight pool, goes ahead |
 | Vary the threshold from host to host | Not built | It would hide the effect in the benchmark, and not after a real storm |
 | Read only the live records | Not built | A source has about 130, and calls cost more than bytes |
 | Permits for long reads | Not built | It is the complete cure, since 400 hosts can still ask for 800 MiB together. It needs a change to the protocol |

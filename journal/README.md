@@ -100,6 +100,10 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [463 Streaming within the limit](463-streaming-within-the-limit.md) | Streamed pages take the guest's own frames |
 | [493 What follows a guest to its next QEMU](493-what-follows-a-guest.md) | Limits and hot pages come from the source's daemon |
 | [494 No guest runs unpaged by accident](494-no-guest-runs-unpaged-by-accident.md) | A guest is paged or refused |
+| [2602 The window of evictions, and headroom for a guest that grows](2602-the-window-and-the-headroom.md) | The window widens for slow syncs, and a growing guest gets more vacant frames |
+| [2630 What an eviction costs the daemon, and what was removed](2630-the-cost-of-an-eviction.md) | Fewer copies and no compression of random pages; what still stands between it and the roofline |
+| [2690 Tracking by accessed bits](2690-tracking-by-accessed-bits.md) | Blocks in use are marked idle and not unmapped. No Debian kernel can do that |
+| [2691 Trims of a miss that lost](2691-trims-of-a-miss-that-lost.md) | None was kept. Not moving to a busy core only takes the wait out of stall |
 
 ## Placement
 
@@ -144,6 +148,14 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [478 How few misses are possible](478-how-few-misses-are-possible.md) | Even a ranking that is trained on the answers saves only 9% |
 | [483 Idle VMs, demotion and lenders](483-idle-vms-demotion-and-lenders.md) | Very cold pages are demoted first, and lenders bear more where all guests stall |
 | [453 Vacant frames after a burst, and why Linux gains more from sharing](453-vacant-frames-after-a-burst.md) | Nothing changed: the pool is the gap to Linux, and fewer vacant frames cost more than they gained |
+| [2601 Spending free extents in a storm](2601-spending-free-extents-in-a-storm.md) | A storm spends free extents first. A host whose room lies in gaps gains nothing |
+| [2603 What demotion costs the loop and the disk](2603-what-demotion-costs.md) | The loop's share, and why `surge` writes two bytes for a dirty one |
+| [2660 Borrowing the machine's free memory](2660-borrowing-the-machines-free-memory.md) | The reserve, what can outrun it, and why pages are not written ahead |
+| [2661 What else bounds a loan](2661-what-else-bounds-a-loan.md) | The tiers' room, NUMA nodes and cgroups of version 1 |
+| [2662 Prepaging only for lasting misses](2662-prepaging-only-for-lasting-misses.md) | A guest that wakes for a few seconds is seldom prepaged |
+| [2663 The DRAM tier's share](2663-the-dram-tiers-share.md) | The tier gives way to guests sooner |
+| [2692 Promotion in relative rates gains nothing](2692-promotion-in-relative-rates.md) | At most 3% fewer faults from the pool, for an eighth more writes |
+| [2693 Why the pool works more in `servers`: a lead](2693-why-the-pool-works-more-in-servers.md) | Its nodes are no slower. A quicker warm-up probably leaves warmer pages there |
 
 ## Disks, sockets and the loop
 
@@ -214,6 +226,13 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [458 Reads from an overloaded pool](458-reads-from-an-overloaded-pool.md) | A read goes to the shorter queue, and a hedge only to a node that is far less behind |
 | [487 Replacing a running daemon](487-replacing-a-daemon.md) | The new daemon loads its index while the old one serves |
 | [488 Room for a storm, and pacing at its end](488-pacing-a-storm.md) | Room is kept for a storm, and its writes are paced |
+| [2721 Fan-out in place of the relay](2721-fan-out-in-place-of-the-relay.md) | The host sends both copies, so nobody hashes or signs them |
+| [2722 From the socket to the disk](2722-from-the-socket-to-the-disk.md) | A segment is written from the buffer into which it was decrypted |
+| [2723 Reads beside long transfers](2723-reads-beside-long-transfers.md) | At most 1 MiB is in flight, so reads pass |
+| [2724 The window of uploads where syncs are slow](2724-the-window-where-syncs-are-slow.md) | It follows the time of a sync without data, and favours some hosts a little |
+| [2751 A sliding window for repair](2751-a-sliding-window-for-repair.md) | Several copies are in flight, and fewer while they queue |
+| [2752 A busy witness spaces its batches](2752-a-busy-witness-spaces-its-batches.md) | A bound on the records that a witness takes |
+| [2754 Compactions that begin together](2754-compactions-that-begin-together.md) | Why faults waited 2.9 s, and one source at a time |
 
 ## Old and wrong disks
 
@@ -256,6 +275,9 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [166 What `--force` may do](166-what-force-may-do.md) | It gives up a node that is silent, but not a running guest, a running only copy, or the pool's second node |
 | [205 Retiring after spaced losses](205-retiring-after-spaced-losses.md) | A dead node's record of its hand-overs still counts, and a node that never joined is no lost disk |
 | [206 Reads before the disk is checked](206-reads-before-the-disk-is-checked.md) | A rebooted pool node serves reads without etcd, and what it lacks proves nothing |
+| [2780 One switch for a host's QEMU](2780-one-switch-for-a-hosts-qemu.md) | One command for every manager, with guests that run unpaged where they must |
+| [2781 Post-copy and nested guests](2781-post-copy-and-nested-guests.md) | A request for post-copy gives a pre-copy, and a nested guest arrives unpaged |
+| [2782 Not lending what unpaged guests will take](2782-not-lending-what-unpaged-guests-will-take.md) | Their untouched RAM is not free |
 
 ## Measuring
 
@@ -280,6 +302,10 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [437 Recording whole VMs](437-recording-whole-vms.md) | A plugin for QEMU's emulator records guest-physical pages, with requests in bursts |
 | [432 Where the stall goes](432-where-the-stall-goes.md) | The fixed cost of a fault is 60% of the stall; frames and prefetches in flight are under 2% |
 | [2560 What the fixes after 0.3.0 gain and cost](2560-what-the-fixes-after-0-3-0-gain-and-cost.md) | A host keeps up with a storm, without slack. Direct I/O stalls it below the disk's bare rate |
+| [2600 Storms in Kestrel's proportions](2600-storms-in-kestrels-proportions.md) | Real pages, scattered victims and nearly full tiers |
+| [2720 A true benchmark of intake](2720-a-true-benchmark-of-intake.md) | Real extents, permits and direct I/O |
+| [2750 A fleet benchmark with real sizes](2750-a-fleet-benchmark-with-real-sizes.md) | What made it untrue, and what it reports now |
+| [2753 Four hundred hosts on eight nodes](2753-four-hundred-hosts-on-eight-nodes.md) | The main job on separate machines: its time beside the limit, its phases, and why the last were last |
 
 ## Checking
 

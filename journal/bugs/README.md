@@ -659,3 +659,5 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N2521](2521-n2521-pending-limits-are-dropped-at-the-upgrade.md) | Limits that were pending are dropped at the upgrade | Fixed |
 | [N2544](2544-n2544-an-outage-makes-a-lost-witness.md) | An outage of its drive makes a rebooting witness a lost one | Fixed |
 | [N2545](2545-n2545-a-repeated-change-reports-a-conflict.md) | A repeated change reports a conflict with its own first attempt | Open |
+| [N2664](2664-n2664-a-loan-gets-a-bound-guest-killed.md) | A loan gets a guest with `policy=bind` killed | Fixed |
+| [N2810](2810-n2810-a-copy-misses-a-write-after-the-first-check.md) | A copy misses a write after the migration's first check | Fixed |

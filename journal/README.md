@@ -372,6 +372,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [499 An outside check of streaming, limits and handover](499-an-outside-check-of-streaming-limits-and-handover.md) | No page was wrong or lost, but streaming exceeds the published budget |
 | [469 The long checks, run whole](469-the-long-checks-run-whole.md) | What the audit, the planted bugs and the stock kernels found |
 | [472 The last outside check](472-the-last-outside-check-of-0-2-0.md) | No wrong answer or loss in 50 runs that draw migrations, leases and upgrades |
+| [2811 2811 An outside check of loans, storms and fan-out](2811-an-outside-check-of-loans-storms-and-fan-out.md) | No lost page; three finds that are fixed, and two audit scenarios that fail |
 
 ## Fixing 0.2.0
 

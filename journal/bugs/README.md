@@ -661,3 +661,4 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N2545](2545-n2545-a-repeated-change-reports-a-conflict.md) | A repeated change reports a conflict with its own first attempt | Open |
 | [N2664](2664-n2664-a-loan-gets-a-bound-guest-killed.md) | A loan gets a guest with `policy=bind` killed | Fixed |
 | [N2810](2810-n2810-a-copy-misses-a-write-after-the-first-check.md) | A copy misses a write after the migration's first check | Fixed |
+| [N2755](2755-reads-collapse-on-saturated-links.md) | Reads collapse on saturated links after a node's loss | Open |

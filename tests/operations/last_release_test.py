@@ -255,9 +255,12 @@ class StoredPagesOfTheSecondRelease(StoredPages):
     release = SECOND_RELEASE
 
     def needs_an_order(self) -> bool:
-        """Nothing confirms that release's record log after a reboot, unless this build has already replaced it."""
-        wait_until(lambda: (now := self.cluster.status())["healthy"] or "trust-disk" in str(now), self.cluster.logs)
-        return "trust-disk" in str(self.cluster.status())
+        """Nothing confirms that release's record log after a reboot, unless this build has already replaced it.
+
+        `status` also offers the order while etcd or a pool node is still starting. Such a wait ends by itself.
+        """
+        wait_until(lambda: (now := self.cluster.status())["healthy"] or "for an operator" in str(now), self.cluster.logs)
+        return "for an operator" in str(self.cluster.status())
 
     def vouch_for_the_rebooted_host(self) -> None:
         if self.needs_an_order():

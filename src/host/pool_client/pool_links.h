@@ -6,6 +6,7 @@
 #include <shared_mutex>
 
 #include "host/index/index_writer.h"
+#include "host/pool_client/copy_pacer.h"
 #include "registry/registry.h"
 #include "registry/signatures.h"
 #include "rpc/direct_peer.h"
@@ -80,6 +81,7 @@ class PoolLinks {
   // Sends a put or a refill to one node of a pair, and introduces the other by its version.
   Task<pb::Reply> carry_to(std::array<Link, 2> pair, PairVersions versions, size_t node,
                            pb::Request request, Duration timeout);
+  CopyPacer& pacer() { return pacer_; }
   // Any thread may call this. It says whether one of a segment's holders seems to answer reads.
   bool can_read(std::span<const PoolNodeId> holders) const;
   // How many of these nodes have answered without a break since that time.
@@ -115,6 +117,7 @@ class PoolLinks {
   std::vector<Link> links_;
   uint32_t leavers_ = 0;
   std::map<std::set<PoolNodeId>, Time> failing_since_;  // Pairs that may not reach each other.
+  CopyPacer pacer_{machine_.loop};
   Scope scope_;
 };
 

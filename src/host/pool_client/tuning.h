@@ -108,4 +108,11 @@ constexpr Duration kReconcileRetryDelay = 1s;
 // A node refuses to parse a message with over 400,000 names.
 constexpr int kMaxNamesPerDrop = 65'536;
 
+// Copies of segments this long are paced, so that they take about this much time on the host's link
+// together, which is half of what a grant may take. Each counts for that turn at most, which lets
+// 200 MB of full segments a second through whatever the round trip is.
+constexpr uint64_t kMinPacedSegmentBytes = 32 * kKiB;
+constexpr Duration kMaxCopyQueue = 5ms;
+constexpr Duration kMaxCopyTurn = 10ms;
+
 }  // namespace tierswap::tuning

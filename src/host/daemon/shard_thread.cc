@@ -20,7 +20,12 @@ pb::ShardStatus busy_status() {
 }
 
 // One thread can send all that a host ever uploads. With a single core it would only add switches.
-size_t io_threads() { return allowed_cores() >= 2 ? 1 : 0; }
+// A storm's segments are each sent twice, which is more than one thread can encrypt.
+size_t io_threads() {
+  const auto cores = allowed_cores();
+  if (cores < 2) return 0;
+  return cores < 8 ? 1 : 2;
+}
 
 Task<> stop_after(Task<Result<>> task, Result<>& result, LinuxLoop& loop) {
   result = co_await task;

@@ -19,8 +19,8 @@ pb::ShardStatus busy_status() {
   return status;
 }
 
-// One thread can send all that a host ever uploads. With a single core it would only add switches.
-// A storm's segments are each sent twice, which is more than one thread can encrypt.
+// A storm's segments are each sent twice, which is more than one thread can encrypt. With a single
+// core, a thread would only add switches.
 size_t io_threads() {
   const auto cores = allowed_cores();
   if (cores < 2) return 0;

@@ -12,6 +12,10 @@ class DamagedInventory : public testing::TestWithParam<int> {};
 
 TEST_P(DamagedInventory, DoesNotHidePagesThatOnlyASilentNodeHolds) {
   Script script(GetParam());
+  // A page that is demoted after the damage has two good copies.
+  uint64_t at_risk = 0;
+  for (const PageNo page : script.pages_where(&PageLocation::in_pool))
+    at_risk += script.host.shard().location_of(script.vm().model.id(), page).length();
   script.node(0).lose_power();
   for (const size_t n : {1, 2}) {
     Disk& disk = script.node(n).computer().disk;
@@ -24,9 +28,6 @@ TEST_P(DamagedInventory, DoesNotHidePagesThatOnlyASilentNodeHolds) {
 
   // By then a scrub has read the copies that repair had no reason to.
   script.world.run_for(80s);
-  uint64_t at_risk = 0;
-  for (const PageNo page : script.pages_where(&PageLocation::in_pool))
-    at_risk += script.host.shard().location_of(script.vm().model.id(), page).length();
   EXPECT_EQ(script.host.shard().status().unreachable_pool_bytes(), at_risk);
 }
 

@@ -233,6 +233,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [2751 A sliding window for repair](2751-a-sliding-window-for-repair.md) | Several copies are in flight, and fewer while they queue |
 | [2752 A busy witness spaces its batches](2752-a-busy-witness-spaces-its-batches.md) | A bound on the records that a witness takes |
 | [2754 Compactions that begin together](2754-compactions-that-begin-together.md) | Why faults waited 2.9 s, and one source at a time |
+| [2725 Pacing the copies on a host's link](2725-pacing-copies-on-a-hosts-link.md) | About 5 ms of copies are on the link at once, so grants pass |
 
 ## Old and wrong disks
 

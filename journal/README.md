@@ -307,6 +307,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [2720 A true benchmark of intake](2720-a-true-benchmark-of-intake.md) | Real extents, permits and direct I/O |
 | [2750 A fleet benchmark with real sizes](2750-a-fleet-benchmark-with-real-sizes.md) | What made it untrue, and what it reports now |
 | [2753 Four hundred hosts on eight nodes](2753-four-hundred-hosts-on-eight-nodes.md) | The main job on separate machines: its time beside the limit, its phases, and why the last were last |
+| [2840 What the work on storms and the pool gains](2840-what-the-work-on-storms-and-the-pool-gains.md) | The everyday scenarios are level, and `surge` is held up by demotion |
 
 ## Checking
 

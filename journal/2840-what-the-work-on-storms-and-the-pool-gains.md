@@ -4,7 +4,7 @@
 
 Since ce7bcd44 a host [spends free extents in a storm](2601-spending-free-extents-in-a-storm.md), [evicts more cheaply](2630-the-cost-of-an-eviction.md) and [sends both copies itself](2721-fan-out-in-place-of-the-relay.md). What do these changes gain together, and which targets are met?
 
-**At 2b2f8578 `surge` got worse, and `servers` and `vms` are level.** The pool does a fifth less work for a page.
+**At 2b2f8578 `surge` got worse, and `servers` and `vms` are level.** The pool does a fifth less work for a page. A later build, 28da9357, stalled more still in `surge`, on noisy processors.
 
 ## Method
 
@@ -34,6 +34,25 @@ The machine's processors waited for real ones for 12, 6 and 91 s in the pairs of
 | Disk writes, MB/s | 1,055, 770, 1,014 | 1,000, 719, 801 |
 
 At 2b2f8578 the busiest thread is `bulk`, the host's one thread for uploads, which now encrypts both copies. It probably limits demotion, so that local NVM fills and guests wait for room. A build shortly before 2b2f8578 stalled 44.9% in one run, with 94 s of waiting for processors.
+
+### With two threads for uploads, and paced copies
+
+28da9357 adds a second `bulk` thread, and [paces its copies](2725-pacing-copies-on-a-hosts-link.md). It ran twice on a fresh machine, with no other build beside it. The processors waited for real ones for 325 and 109 s.
+
+| | 28da9357 |
+|---|---|
+| Storming guests' mean stall, % | **47.7, 47.3** |
+| The worst of them, % | 62.4, 65.6 |
+| All guests' waits for a frame, points | 6.4, 1.1 |
+| Their waits for room on local NVM, points | **28.6, 34.7** |
+| Swap-outs done, thousands | 1,418, 1,461 |
+| Swap-out p99.9, ms | 398, 376 |
+| The longest, ms | 570, 650 |
+| Bystanders' fault p99, the worse group, ms | 3.8, 2.5 |
+| Each `bulk` thread runs, % | 22, 21 |
+| Disk writes, MB/s | 541, 483 |
+
+The threads for uploads are no longer the limit, yet guests wait longer for room, and the disk is half idle. The two runs did the same work under very different noise. That points to the pacing as what holds demotion back, but no run had the second thread without it. That is the run to make next.
 
 ### With and without local room
 
@@ -104,7 +123,7 @@ The figures are of 2b2f8578, unless they say *earlier*.
 
 | | Target | Figure | Met |
 |---|---|---|---|
-| `surge`: storming guests' stall | 2% | 26 to 37% | No |
+| `surge`: storming guests' stall | 2% | 26 to 37%; 47 to 48% at 28da9357 | No |
 | Its swap-out p99.9; its longest | 50 ms; under 1 s | 613 to 1,155 ms; 0.65 to 1.16 s | No |
 | Its bystanders' fault p99 | 1 ms | 1.0 to 2.2 ms | No |
 | `surge` on the bare disk | 10%, or nine tenths of the disk's rate | Not measured | |

@@ -27,3 +27,8 @@ A ping follows each long copy, and its answer shows that the copy has arrived. F
 ## The host's thread
 
 Fan-out had a second cost, which `bench intake` did not show, since each of its senders has a thread. A host had one thread for all its uploads. In `surge` that was 64 to 100% busy, and storming guests stalled more than before fan-out in all three pairs of runs (processes, quiet machine). A host with eight cores now has two.
+
+## What it probably costs
+
+With the pacer and two threads, `surge` stalled 47.7 and 47.3%, against 26 to 37% without them ([2840](2840-what-the-work-on-storms-and-the-pool-gains.md)). The threads were a fifth busy and the disk half idle, while guests waited for room. Those two runs had noisy processors and no control.
+The pacer is the suspect. A copy's time includes its encryption and the node's queue, and not only the link, so on real processes it may allow one copy at a time. That has not been confirmed. Run two threads without it, and then the relay, in turn with ce7bcd44.

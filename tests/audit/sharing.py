@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from tests.audit.budget import Meter
 from tests.audit.paging import admit_with_least_quota, await_filled
+from tests.audit.rig import Rig
 from tests.audit.stages import during
 from tests.audit.stamps import PAGE
 
@@ -43,19 +44,32 @@ def loans_through_crashes(rig):
             await_loan(rig)
 
 
-def borrower_attaches_last(rig):
-    """A new daemon must not lend again what a guest that it has not yet heard from is holding."""
-    start_sharing(rig)
+def restart_beside_stopped_borrowers(rig: Rig, meter: Meter) -> None:
     tenants = rig.find("host/0")[0].tenants
     for _ in range(4):
         await_loan(rig)
         borrower = max(tenants, key=lambda name: rig.noted(name, "frames")[-1]["most"])
         tenants[borrower].process.send_signal(signal.SIGSTOP)
+        meter.stopped = tenants[borrower]
         during(rig.down("host/0"), 0.2, 12)
+        meter.stopped = None
         before = {access["id"] for access in rig.noted(borrower, "access")}
         tenants[borrower].process.send_signal(signal.SIGCONT)
         # Or it might be stopped again at once, and the next daemon be blamed for that wait.
         rig.wait_for("the borrower to go on", lambda: before <= {done["id"] for done in rig.noted(borrower, "done")})
+
+
+def borrower_attaches_last(rig):
+    """A new daemon must not lend again what a guest that it has not yet heard from is holding. It may repay the lenders from a higher budget."""
+    restart_beside_stopped_borrowers(rig, start_sharing(rig)[0])
+
+
+def borrower_attaches_last_under_a_cap(rig: Rig) -> None:
+    """The cap is the sum of the entitlements, so the budget may not rise."""
+    meter = start_sharing(rig)[0]
+    meter.cap = 3 * 768 + 256
+    rig.order("host", "set", "0", f"--memory-cap={meter.cap * PAGE}")
+    restart_beside_stopped_borrowers(rig, meter)
 
 
 def guests_come_and_go(rig):

@@ -33,7 +33,9 @@ struct Guest {
         minimum(signed_size(vm.memory().minimum_bytes())),
         maximum(signed_size(vm.memory().maximum_bytes())),
         held(std::max(signed_size(vm.memory().held_bytes()), minimum)),
-        needed(std::max(signed_size(vm.memory().working_set_bytes()), minimum)) {
+        needed(std::max(signed_size(vm.memory().working_set_bytes()), held)) {
+    const int64_t working_set = signed_size(vm.memory().working_set_bytes());
+    sufficient = std::clamp(working_set + working_set / kWorkingSetPerMargin, minimum, held);
     if (needed > held)
       needed =
           std::min(needed + needed / kWorkingSetPerMargin, signed_size(vm.spec().size_bytes()));
@@ -56,7 +58,8 @@ struct Guest {
   int64_t minimum;
   int64_t maximum;  // Zero if its host does not say.
   int64_t held;
-  int64_t needed;
+  int64_t needed;          // At least what it holds.
+  int64_t sufficient = 0;  // While it does not stall. At most what it holds.
 };
 
 // A host that serves, as it would be after the steps so far.
@@ -75,14 +78,16 @@ struct Host {
     const bool stalls = mean_stall(status.shard()) > memory.stall_target() ||
                         std::ranges::any_of(all, is_thrashing);
     int64_t without_loans = 0;
+    int64_t sufficient = 0;
     for (const pb::VmStatus& vm : all) {
       if (vm.resident_limit_bytes() == 0) continue;
       const Guest& guest = vms.emplace_back(vm);
       if (stalls) needed += guest.missing();
       without_loans += guest.entitled;
+      sufficient += guest.sufficient;
     }
     // Guests borrow whatever is free, so a loan shows a need only if they stall in spite of it.
-    if (!stalls) needed = std::min(needed, without_loans);
+    if (!stalls) needed = std::min({needed, without_loans, sufficient});
     needed = std::max(needed, promised);
     group_guests();
   }

@@ -68,6 +68,14 @@ TEST_F(AdviceTest, HeadroomCountsNeitherLoansNorCache) {
   EXPECT_EQ(advice.hosts[0].headroom_bytes, 93 * kGiB);
 }
 
+TEST_F(AdviceTest, IdleMemoryIsNotNeededWhileNoGuestStalls) {
+  add_host(100);
+  add_guest("mostly idle", 48, 16);
+  add_guest("at its minimum", 10, 1, 5);
+  EXPECT_THAT(steps(), IsEmpty());
+  EXPECT_EQ(advice.hosts[0].needed_bytes, (17 + 5) * kGiB);
+}
+
 TEST_F(AdviceTest, AFullHostThatDoesNotStallIsLeftAlone) {
   add_host(20);
   add_guest("a", 10, 10);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
+
 namespace tierswap {
 namespace {
 
@@ -9,6 +11,8 @@ namespace {
 // So a job reads this many at a time, and ends after this long.
 constexpr uint32_t kAccessedBitsAtOnce = 64;
 constexpr Duration kMaxScanJobTime = 300us;
+// What a guest touches as it boots or arrives says little about its working set.
+constexpr Duration kTimeToBoot = 2min;
 
 }  // namespace
 
@@ -21,26 +25,51 @@ bool AccessTracker::is_due() const {
 Task<> AccessTracker::scan_loop() {
   for (;;) {
     while (!is_due()) co_await due_.wait();
-    const PageRange pages = frames_.resident_set().next_scan();
-    const bool is_huge = frames_.huge_ranges().is_huge(pages.first);
-    const std::vector<bool> touched = co_await read(pages);
-    if (is_huge) {
-      const PageRange range = frames_.huge_ranges().range_around(pages.first);
-      co_await workers_.offload([&] { memory_.split(range); });
-    }
-    frames_.huge_ranges().on_split(pages.first);
-    const BlockUse use = frames_.resident_set().on_scanned(pages, touched);
-    bool is_marked = false;
-    if (memory_.has_accessed_bits() && use == BlockUse::in_use && !is_huge)
-      co_await workers_.offload([&] { is_marked = memory_.mark_idle(pages, touched); });
-    if (is_marked) {
-      frames_.resident_set().on_marked_idle(pages);
-      continue;
-    }
-    const auto touched_pages = static_cast<uint32_t>(std::ranges::count(touched, true));
-    if (touched_pages > 0 || memory_.has_accessed_bits()) memory_.unmap(pages);
-    frames_.refaults().on_scan(touched_pages);
+    co_await scan(frames_.resident_set().next_scan());
   }
+}
+
+Task<> AccessTracker::sample_loop() {
+  co_await loop_.sleep(kTimeToBoot);
+  for (;;) {
+    for (const PageRange piece : meter_.pieces()) co_await scan(piece);
+    meter_.begin_window();
+    const Time began = loop_.now();
+    for (size_t step = 0; step < TouchCurve::kAges.size(); ++step) {
+      co_await loop_.sleep(
+          std::max<Duration>(began + TouchCurve::kAges.at(step) - loop_.now(), 0s));
+      for (const PageRange piece : meter_.pieces()) co_await read(piece);
+      meter_.end_step(step);
+    }
+  }
+}
+
+// The estimate may be an hour old, and misses show at once that it is too low.
+void AccessTracker::describe(pb::GuestMemoryStatus& status) const {
+  const std::optional<uint32_t> needed = meter_.needed_pages();
+  if (needed && status.working_set_bytes() <= status.held_bytes())
+    status.set_working_set_bytes(std::min(*needed * kPageSize, status.held_bytes()));
+}
+
+Task<> AccessTracker::scan(PageRange pages) {
+  const bool is_huge = frames_.huge_ranges().is_huge(pages.first);
+  const std::vector<bool> touched = co_await read(pages);
+  if (is_huge) {
+    const PageRange range = frames_.huge_ranges().range_around(pages.first);
+    co_await workers_.offload([&] { memory_.split(range); });
+  }
+  frames_.huge_ranges().on_split(pages.first);
+  const BlockUse use = frames_.resident_set().on_scanned(pages, touched);
+  bool is_marked = false;
+  if (memory_.has_accessed_bits() && use == BlockUse::in_use && !is_huge)
+    co_await workers_.offload([&] { is_marked = memory_.mark_idle(pages, touched); });
+  if (is_marked) {
+    frames_.resident_set().on_marked_idle(pages);
+    co_return;
+  }
+  const auto touched_pages = static_cast<uint32_t>(std::ranges::count(touched, true));
+  if (touched_pages > 0 || memory_.has_accessed_bits()) memory_.unmap(pages);
+  frames_.refaults().on_scan(touched_pages);
 }
 
 // Reading a page table takes a lock of the guest's, so it is left to a worker. Only the waits for
@@ -61,6 +90,7 @@ Task<std::vector<bool>> AccessTracker::read(PageRange pages) {
     });
     prefetch_price_.note_work(part.end() - first, loop_.now() - began - worked);
   }
+  meter_.on_scan(pages, touched);
   co_return touched;
 }
 

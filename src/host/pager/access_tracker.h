@@ -7,9 +7,13 @@
 // - Where the kernel offers accessed bits, a block that is in use is marked idle instead, which
 //   costs no faults. Other blocks are still unmapped: few of their pages will be touched, and the
 //   rest can then be evicted without interrupting the guest's processors.
+//
+// Once an hour it also scans a sample of the memory, and then follows it, to estimate the working
+// set.
 #pragma once
 
 #include "host/pager/frames.h"
+#include "host/pager/working_set_meter.h"
 #include "host/placement/prefetch_price.h"
 #include "io/signal.h"
 #include "io/worker_scope.h"
@@ -27,6 +31,7 @@ class AccessTracker {
         prefetch_price_(prefetch_price),
         due_(loop) {
     tasks_.spawn(scan_loop());
+    if (!meter_.pieces().empty()) tasks_.spawn(sample_loop());
   }
 
   // Call it after pages have become resident.
@@ -34,9 +39,14 @@ class AccessTracker {
     if (is_due()) due_.notify();
   }
 
+  // Lowers the working set of a guest that misses next to nothing to what it needs.
+  void describe(pb::GuestMemoryStatus& status) const;
+
  private:
   bool is_due() const;
   Task<> scan_loop();
+  Task<> sample_loop();
+  Task<> scan(PageRange pages);
   Task<std::vector<bool>> read(PageRange pages);
 
   Loop& loop_;
@@ -44,6 +54,7 @@ class AccessTracker {
   GuestMemory& memory_;
   Frames& frames_;
   PrefetchPrice& prefetch_price_;
+  WorkingSetMeter meter_{frames_.pages()};
   Signal due_;
   Scope tasks_;
 };

@@ -54,6 +54,7 @@ class Pager::Parts {
         limit_keeper_ ? limit_keeper_->status() : pb::GuestMemoryStatus();
     if (const auto page = fetcher_.unreadable_page()) status.set_unreadable_page(*page);
     collapser_.describe(status);
+    tracker_.describe(status);
     status.set_streamed_bytes(streamer_.streamed_pages() * kPageSize);
     return status;
   }

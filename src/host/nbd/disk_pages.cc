@@ -1,5 +1,8 @@
 #include "host/nbd/disk_pages.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/size.h"
 #include "host/nbd/tuning.h"
 #include "io/gather.h"
 
@@ -23,6 +26,15 @@ DiskPages::DiskPages(Loop& loop, DiskBackend backend, Duration write_timeout)
       write_timeout_(write_timeout),
       read_quota_(loop),
       write_quota_(loop) {}
+
+Task<> DiskPages::warn_of_unreserved_zeros() {
+  const pb::VmSpec& vm = backend_.space.spec();
+  if (vm.quota_bytes() >= vm.size_bytes() || std::exchange(has_warned_of_zeros_, true)) co_return;
+  spdlog::warn(
+      "a client of VM {} asks that zeros keep their room (NO_HOLE), but none is reserved, so a "
+      "write beyond its quota of {} will be refused; to prevent that, raise the quota to {}",
+      vm.name(), format_size(vm.quota_bytes()), format_size(vm.size_bytes()));
+}
 
 Task<Result<std::vector<PackedPage>>> DiskPages::fetch(std::vector<PageNo> pages, Need need) {
   loop_.expect_requests();

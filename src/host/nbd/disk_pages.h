@@ -43,6 +43,8 @@ class DiskPages {
   Task<Result<>> store(std::vector<SealedPage> pages, Time arrived, OnTimeout on_timeout);
   // It takes any number of pages.
   Task<Result<>> free(PageRange pages, Time arrived, OnTimeout on_timeout);
+  // A client has asked for zeros that keep their room. It warns once, if the quota may deny that.
+  Task<> warn_of_unreserved_zeros();
 
  private:
   Task<Result<SwappedIn>> swap_in(PageNo page, Need need);
@@ -55,6 +57,7 @@ class DiskPages {
   Loop& loop_;
   DiskBackend backend_;
   Duration write_timeout_;
+  bool has_warned_of_zeros_ = false;
   Time last_refusal_ = Time::min();
   uint64_t stores_begun_ = 0;
   uint64_t stores_ended_ = 0;

@@ -34,10 +34,6 @@ constexpr uint16_t kInfoBlockSize = 3;
 // never trim its swap.
 constexpr uint16_t kTransmissionFlags = 1 << 0 | 1 << 2 | 1 << 3 | 1 << 5 | 1 << 6 | 1 << 8;
 
-// Request flags. Neither changes anything: every write is durable, and zeros never take space.
-constexpr uint16_t kForceUnitAccess = 1;
-constexpr uint16_t kNoHole = 2;
-
 void reply(Bytes& output, uint32_t option, uint32_t type, ByteView data = {}) {
   put(output, kOptionReplyMagic, option, type, static_cast<uint32_t>(data.size()));
   output += data;

@@ -32,6 +32,11 @@ enum class Command : uint16_t {
 
 enum class Status : uint32_t { ok = 0, io = 5, no_memory = 12, invalid = 22, no_space = 28 };
 
+// Request flags. Neither changes what is stored: every write is durable, and zeros never take
+// space.
+inline constexpr uint16_t kForceUnitAccess = 1;
+inline constexpr uint16_t kNoHole = 2;
+
 struct Request {
   uint16_t flags = 0;
   Command command{};

@@ -164,6 +164,8 @@ Task<> Session::serve(Chunk chunk, Charge charge) {
   } else {
     Result<> result = co_await shared_.disk.zero(request.offset, request.length, on_timeout());
     if (result) result = shared_.copy.record(request.offset, request.length);
+    if (result && (request.flags & kNoHole) != 0 && !std::exchange(has_asked_for_room_, true))
+      co_await shared_.disk.warn_of_unreserved_zeros();
     answer(request, status_of(result), std::move(charge));
   }
 }

@@ -59,6 +59,7 @@ class Session {
   Shared& shared_;
   uint64_t number_;
   bool is_hypervisor_;
+  bool has_asked_for_room_ = false;  // For zeros, with NO_HOLE.
   uint64_t writes_begun_ = 0;
 
   std::shared_ptr<Write> arriving_;

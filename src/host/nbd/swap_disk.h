@@ -88,6 +88,7 @@ class SwapDisk {
   // `data` is at most one chunk. It is copied as the task starts.
   Task<Result<>> write(uint64_t offset, ByteView data, OnTimeout on_timeout = OnTimeout::refuse);
   Task<Result<>> zero(uint64_t offset, uint64_t length, OnTimeout on_timeout);
+  Task<> warn_of_unreserved_zeros() { co_await shard_.call(pages_.warn_of_unreserved_zeros()); }
   bool is_changing(uint64_t offset, uint64_t length) const;
 
   // Fetches into DRAM what is likely to follow a read.

@@ -3,6 +3,7 @@
 import json
 import unittest
 
+from tests.harness.cluster import Cluster
 from tests.harness.processes import tierswap
 
 GIB, TIB = 1 << 30, 1 << 40
@@ -74,6 +75,22 @@ class Plan(unittest.TestCase):
         self.assertAlmostEqual(plan(*grown, "--pool-nodes", 20)["pool"]["node_cores"], plan()["pool"]["node_cores"])
         self.assertGreater(plan(*grown, "--swaps", 50000)["pool"]["least_nodes"], 100)
         self.assertEqual(plan("--overcommit", 1)["pool"]["node_cores"], 0)
+
+    def test_a_host_without_a_pool_admits_as_many_vms_as_are_said_to_fit(self) -> None:
+        with Cluster(pool_nodes=0, etcd_nodes=1, host_nvm="128MiB") as cluster:
+            admitted = 0
+            while cluster.command("vm", "add", f"vm{admitted}", "--host=0", "--size=32MiB", "--quota=16MiB", check=False).returncode == 0:
+                admitted += 1
+        alone = ("--hosts=1", "--pool-nodes=0", "--host-nvm=128MiB", "--vm-memory=32MiB", "--quota=16MiB", "--vms")
+        self.assertEqual([plan(*alone, vms)["fits"] for vms in (admitted, admitted + 1)], [True, False])
+        self.assertIsNone(plan(*alone, admitted)["pool"])
+        self.assertNotRegex(tierswap("plan", *alone, 2 * admitted).stdout, "[Pp]ool")
+
+    def test_a_host_has_request_buffers_for_256_vms(self) -> None:
+        small = ("--hosts=1", "--pool-nodes=0", "--vm-memory=1GiB", "--vms")
+        self.assertTrue(plan(*small, 256)["fits"])
+        self.assertRegex(tierswap("plan", *small, 257).stdout, "^DOES NOT FIT.*raise `request_memory`")
+        self.assertTrue(plan(*small, 257, "--request-memory=5GiB")["fits"])
 
     def test_nonsense_is_refused(self):
         for options in (("--hosts", 0), ("--pool-nodes", 1), ("--overcommit", 0.5), ("--host-nvm", 0)):

@@ -25,6 +25,8 @@ struct Deployment {
   double swaps_per_second = 5000;  // In, and as many out, on each host.
   uint32_t storm_vms = 3000;
   uint64_t storm_bytes_per_minute = kGiB;  // For each VM in the storm.
+
+  bool has_pool() const { return pool_nodes > 0; }
 };
 
 // Sizes are in bytes, and rates in bytes a second. A host's figures are for the host with the most
@@ -34,7 +36,7 @@ struct Forecast {
   bool overflows = false;          // Whether the pages, compressed, are more than all tiers hold.
   bool rebuilds = false;           // Whether the other nodes have room for a lost one's copies.
   bool backed_after_loss = false;  // Whether they also have room for every reservation.
-  double least_overbook = 0;       // The least that fits. Zero if a host cannot index its VMs.
+  double least_overbook = 0;       // The least that fits. Zero if a host refuses all the same.
   std::string host_refusal;        // In that case, the host's reason for refusing.
 
   double vm_swapped = 0;
@@ -63,7 +65,7 @@ struct Forecast {
   double pool_node_memory = 0;
 };
 
-// Requires at least two pool nodes, one host and one VM.
+// Requires a host, a VM, and two pool nodes or more. With none, only a host's figures are valid.
 Forecast forecast(const Deployment& deployment);
 
 }  // namespace tierswap

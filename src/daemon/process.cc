@@ -1,13 +1,16 @@
 #include "daemon/process.h"
 
 #include <fcntl.h>
+#include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 #include <systemd/sd-daemon.h>
 
+#include <algorithm>
 #include <array>
 #include <fstream>
 
@@ -19,16 +22,28 @@ namespace {
 
 Fd to_waiting_parent;  // See detach_once_ready().
 
+std::vector<char*> argv_of(std::vector<std::string>& command) {
+  std::vector<char*> argv(command.size() + 1);
+  std::ranges::transform(command, argv.begin(), [](std::string& word) { return word.data(); });
+  return argv;
+}
+
 }  // namespace
 
 Result<> exec_program(std::vector<std::string> command, std::string file) {
   if (file.empty()) file = command.front();
-  std::vector<char*> argv;
-  argv.reserve(command.size() + 1);
-  for (std::string& word : command) argv.push_back(word.data());
-  argv.push_back(nullptr);
-  ::execvp(file.c_str(), argv.data());
+  ::execvp(file.c_str(), argv_of(command).data());
   return fail_errno("cannot run " + file);
+}
+
+Result<> run_program(std::vector<std::string> command) {
+  const std::vector<char*> argv = argv_of(command);
+  pid_t child = 0;
+  if (const int error = ::posix_spawnp(&child, argv[0], nullptr, nullptr, argv.data(), environ))
+    return fail_errno("cannot run " + command.front(), error);
+  int status = 0;
+  if (::waitpid(child, &status, 0) == child && status == 0) return {};
+  return fail(Code::conflict, command.front() + " has failed");
 }
 
 void forbid_core_dumps() { ::prctl(PR_SET_DUMPABLE, 0, 0, 0, 0); }

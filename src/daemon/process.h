@@ -19,6 +19,9 @@ namespace tierswap {
 // names the file.
 Result<> exec_program(std::vector<std::string> command, std::string file = {});
 
+// Runs a program of PATH, and waits for it. Fails unless it exits with 0.
+Result<> run_program(std::vector<std::string> command);
+
 // A core dump would put keys, a host's secret and plaintext pages on a disk. A limit on its size
 // does not bind a program that collects dumps, so this forbids them. It lasts until an exec.
 void forbid_core_dumps();

@@ -6,13 +6,12 @@
 // link.
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <spawn.h>
-#include <sys/wait.h>
 
 #include <fstream>
 #include <sstream>
 
 #include "cli/command.h"
+#include "daemon/process.h"
 #include "io/linux/fd.h"
 #include "launch/client.h"
 #include "launch/stock_qemu.h"
@@ -100,14 +99,7 @@ class Switch {
                                    qemu + launch::kStockSuffix};
     if (root_ != "/") words.insert(words.end(), {"--root", root_});
     words.insert(words.end(), {verb, qemu});
-    std::vector<char*> argv(words.size() + 1);
-    std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
-    pid_t child = 0;
-    if (const int error = ::posix_spawnp(&child, argv[0], nullptr, nullptr, argv.data(), environ))
-      return fail_errno("cannot run dpkg-divert", error);
-    int status = 0;
-    if (::waitpid(child, &status, 0) == child && status == 0) return {};
-    return fail(Code::conflict, "dpkg-divert has failed");
+    return run_program(std::move(words));
   }
 
   // A renamed program that is there already is the same one, or one that dpkg has unpacked since.

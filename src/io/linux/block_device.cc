@@ -35,9 +35,9 @@ bool has_writes_in_flight(const Fd& device) {
 }
 
 // The kernel grants O_EXCL only while no file system, array, volume or other daemon has the device.
-Result<Fd> claim(const Fd& device, const fs::path& path) {
+Result<Fd> claim(const Fd& device, const fs::path& path, int access = O_RDWR) {
   for (Duration waited{};; waited += 2ms) {
-    Fd claimed = reopen(device, O_RDWR | O_EXCL | O_DIRECT);
+    Fd claimed = reopen(device, access | O_EXCL | O_DIRECT);
     if (!claimed && errno != EBUSY) return fail_errno("cannot open " + path.native());
     if (claimed && !has_writes_in_flight(claimed)) return claimed;
     if (waited >= tuning::kNvmLockTimeout) {
@@ -80,7 +80,32 @@ Result<> check_zeros(const Fd& device, const fs::path& path, uint64_t from, uint
   return {};
 }
 
+// Arrays and partition tables may have their records at the very end, so that is read first.
+Result<> check_end_and_start(const Fd& device, const fs::path& path, uint64_t whole,
+                             uint64_t size) {
+  const Result<> blank = check_zeros(device, path, whole - std::min(whole, kMiB), whole);
+  return blank ? check_zeros(device, path, 0, size) : blank;
+}
+
 }  // namespace
+
+Result<UnusedDevice> UnusedDevice::claim(const fs::path& path) {
+  const Fd found(::open(path.c_str(), O_PATH | O_CLOEXEC));
+  if (!found) return fail_errno("cannot open " + path.native());
+  Result<Fd> device = tierswap::claim(found, path, O_RDONLY);
+  if (!device) return fail(device);
+  uint64_t size = 0;
+  int is_read_only = 0;
+  if (::ioctl(device->get(), BLKGETSIZE64, &size) != 0 ||
+      ::ioctl(device->get(), BLKROGET, &is_read_only) != 0)
+    return fail_errno("cannot examine " + path.native());
+  if (is_read_only != 0) return fail(Code::invalid, path.native() + " is read-only");
+  return UnusedDevice(std::move(*device), path, size);
+}
+
+Result<> UnusedDevice::check_blank() const {
+  return check_end_and_start(device_, path_, size_, size_);
+}
 
 uint64_t size_in_device_note(const fs::path& note) {
   std::ifstream file(note);
@@ -156,10 +181,8 @@ Result<FoundStorage> open_block_device(const fs::path& device, const fs::path& n
   }
   // The journal judges a used device, as it does a used file, before anything is written.
   if (noted == 0 && !has_own_mark(*opened)) {
-    // Arrays and partition tables may have their records at the very end.
-    Result<> blank = check_zeros(*opened, device, whole - std::min(whole, kMiB), whole);
-    if (blank) blank = check_zeros(*opened, device, 0, size);
-    if (!blank) return fail(blank);
+    if (const Result<> blank = check_end_and_start(*opened, device, whole, size); !blank)
+      return fail(blank);
   }
   // A predecessor may have died between a write and its sync.
   if (::fdatasync(opened->get()) != 0) return fail_errno("cannot sync " + device.native());

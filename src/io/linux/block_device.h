@@ -13,6 +13,25 @@ namespace tierswap {
 Result<FoundStorage> open_block_device(const std::filesystem::path& device,
                                        const std::filesystem::path& note, uint64_t size);
 
+// A device that a new node is to use. It is held for reading, and for this process alone.
+class UnusedDevice {
+ public:
+  // Fails if it is in use, or cannot be written.
+  static Result<UnusedDevice> claim(const std::filesystem::path& path);
+
+  uint64_t size() const { return size_; }
+  // Reads all of it, and fails unless it has only zeros. Another node's data is no exception.
+  Result<> check_blank() const;
+
+ private:
+  UnusedDevice(Fd device, std::filesystem::path path, uint64_t size)
+      : device_(std::move(device)), path_(std::move(path)), size_(size) {}
+
+  Fd device_;
+  std::filesystem::path path_;
+  uint64_t size_;
+};
+
 // Whether a file system, an array, a volume or a daemon has the device.
 bool is_claimed(const std::filesystem::path& device);
 // As take_over_file(). `device` itself then holds the claim, so that its writes keep that alive.

@@ -1,0 +1,119 @@
+"""`tierswap setup`, up to where systemd takes over; tests/debian has the rest. It sees an /etc, /run and /var/lib of the test's own."""
+
+import itertools
+import os
+import shutil
+import subprocess
+import tomllib
+import unittest
+from pathlib import Path
+
+from tests.harness.processes import ROOT, TIERSWAP, run
+from tests.harness.scratch import scratch_folder
+from tests.harness.system_calls import injection
+
+MIB = 1 << 20
+UNIT = "etc/systemd/system/var-lib-tierswap-host.mount"
+STOPS_AT_SYSTEMD = "systemctl has failed"
+PRIVATELY = ["unshare", "--mount", "--net", "sh", "-ec",
+             'for folder in lib/systemd var/lib run etc; do mount --no-mtab --bind "$0/$folder" /$folder; done; PATH=$0/bin:$PATH; exec "$@"']
+
+
+@unittest.skipIf(os.geteuid() != 0, "only root may make namespaces and loop devices")
+class Setup(unittest.TestCase):
+    def setUp(self) -> None:
+        self.scratch = self.enterContext(scratch_folder())
+        self.root, self.folder = self.scratch / "root", self.scratch / "pages"
+        self.config = self.root / "etc/tierswap"
+        self.reset()
+
+    def reset(self) -> None:
+        for folder in self.root, self.folder:
+            shutil.rmtree(folder, ignore_errors=True)
+            folder.mkdir()
+        for name in "bin", "etc/tierswap", "lib/systemd/system", "run/systemd/system", "var/lib":
+            (self.root / name).mkdir(parents=True)
+        for unit in ROOT.glob("packaging/*.service"):
+            shutil.copy(unit, self.root / "lib/systemd/system")
+        (self.root / "etc/group").write_text("libvirt-qemu:x:64055:\n")
+        (self.root / "bin/systemctl").symlink_to(shutil.which("false") or "")
+
+    def setup(self, *words: object, under: tuple[str, ...] = ()) -> subprocess.CompletedProcess[str]:
+        return run(*PRIVATELY, self.root, *under, TIERSWAP, "setup", *words, check=False)
+
+    def files(self) -> dict[Path, bytes]:
+        return {file: file.read_bytes() for folder in (self.root / "etc", self.root / "var", self.folder) for file in folder.rglob("*") if file.is_file()}
+
+    def host(self) -> dict[str, object]:
+        return tomllib.loads((self.config / "host.toml").read_text())
+
+    def assert_refuses(self, reason: str, *words: object) -> None:
+        before = self.files()
+        self.assertIn(reason, self.setup(*words).stderr)
+        self.assertEqual(self.files(), before)
+
+    def drive(self, contents: bytes) -> str:
+        file = self.scratch / f"drive{len(list(self.scratch.iterdir()))}"
+        file.write_bytes(contents)
+        device = run("losetup", "--find", "--show", file).stdout.strip()
+        self.addCleanup(run, "losetup", "--detach", device)
+        return str(device)
+
+    def test_a_folder_gets_a_host_without_a_pool_or_latency_and_a_repeat_changes_nothing(self) -> None:
+        self.assertIn(STOPS_AT_SYSTEMD, self.setup(self.folder, "--size", "64MiB").stderr)
+        expected = {"nvm": "64MiB", "nvm_device": "", "nvm_read_us": 0, "nvm_write_us": 0, "nvm_direct": True, "has_pool": False, "shield": True,
+                    "guest_group": "libvirt-qemu", "listen": "127.0.0.1:7400"}
+        self.assertEqual({key: self.host()[key] for key in expected}, expected)
+        self.assertIn(f"\nWhat={self.folder}/host\n", (self.root / UNIT).read_text())
+        (self.config / "etcd-member.first-start").unlink()  # As the member does.
+        self.assert_refuses(STOPS_AT_SYSTEMD, f"{self.folder}/")
+        self.assert_refuses("whose pages are not on", self.scratch)
+        self.assert_refuses("whose pages are not on", self.drive(bytes(8 * MIB)))
+        self.assert_refuses("raise `nvm`", self.folder, "--size", "65MiB")
+
+    def test_a_drive_is_taken_only_if_all_of_it_is_blank_and_free(self) -> None:
+        for offset, mark in (0, b"tierswap"), (9 * MIB + 1, b"\1"), (16 * MIB + 511, b"\1"):
+            contents = (bytes(offset) + mark).ljust(16 * MIB + 512, b"\0")
+            self.assert_refuses("holds something else", used := self.drive(contents), "--size", "4MiB")
+            self.assertTrue(Path(used).read_bytes() == contents)
+        blank = self.drive(bytes(16 * MIB + 512))
+        self.assert_refuses("has only 16", blank, "--size", "17MiB")
+        with open(os.open(blank, os.O_RDONLY | os.O_EXCL)):
+            self.assert_refuses("is in use", blank)
+        self.assertIn(STOPS_AT_SYSTEMD, self.setup(blank).stderr)
+        self.assertEqual((os.path.realpath(str(self.host()["nvm_device"])), self.host()["nvm"]), (blank, "16MiB"))
+        self.assert_refuses(STOPS_AT_SYSTEMD, blank)
+
+    def test_a_slip_is_refused_with_its_cause(self) -> None:
+        self.assert_refuses("cannot find the drive or folder", self.folder / "absent")
+        self.assert_refuses("neither a block device nor a folder", self.root / "etc/group")
+        on_tmpfs = "sh", "-ec", 'mount --no-mtab -t tmpfs none "$0"; exec "$@"', str(self.folder)
+        self.assertIn("is in memory", self.setup(self.folder, under=on_tmpfs).stderr)
+        self.assert_refuses("free, and 15", self.folder, "--size", "15TiB")
+        self.assert_refuses("has no group kvm", self.folder, "--guest-group", "kvm")
+
+    def test_nothing_that_is_there_is_replaced(self) -> None:
+        for file, reason in ((self.config / "host.secret", "holds host.secret"), (self.folder / "host/nvm0", "holds nvm0"),
+                             (self.root / "var/lib/tierswap/host/nvm0", "holds nvm0"), (self.root / "var/lib/tierswap/etcd-member/member", "holds member"),
+                             (self.root / UNIT, "is not mounted"), (self.root / "etc/fstab", "is not mounted")):
+            file.parent.mkdir(parents=True, exist_ok=True)
+            file.write_text("/dev/data /var/lib/tierswap/host xfs defaults\n")
+            self.assert_refuses(reason, self.folder)
+            file.unlink()
+
+    def test_a_repeat_finishes_what_a_kill_has_cut_short(self) -> None:
+        self.setup(self.folder)
+        whole = self.files().keys()
+        for call in "rename", "syncfs":
+            for number in itertools.count(1, 3):
+                self.reset()
+                if STOPS_AT_SYSTEMD in self.setup(self.folder, under=tuple(injection(call, f"signal=KILL:when={number}"))).stderr:
+                    self.assertGreater(number, 1)
+                    break
+                self.assertIn(STOPS_AT_SYSTEMD, self.setup(self.folder).stderr)
+                self.assertEqual({file for file in self.files() if ".mount.new" not in file.name}, whole, (call, number))
+                self.assertEqual((self.config / "host.secret").read_bytes(), (self.config / "config/host0/host.secret").read_bytes())
+
+
+if __name__ == "__main__":
+    unittest.main()

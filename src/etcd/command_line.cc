@@ -3,11 +3,17 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <cstring>
+
 #include "io/linux/fd.h"
 #include "io/linux/listen_address.h"
 
 namespace tierswap {
 namespace {
+
+// Debian 13's. Early releases of 3.5 could apply an entry before their log had it, or count one as
+// applied that was not. See journal/3022.
+constexpr const char* kOldestEtcd35 = "3.5.16";
 
 std::string member_list(const EtcdMemberConfig& config) {
   std::string list;
@@ -38,11 +44,16 @@ Result<> check_etcd_version() {
   std::array<char, 32> version{};
   const bool has_run = std::fscanf(output, "%*[^:]: %31s", version.data()) == 1;
   ::pclose(output);
-  if (!has_run) return fail(Code::not_found, "cannot run etcd; install it, in a folder of PATH");
-  if (std::string_view(version.data()).starts_with("3.4.")) return {};
-  return fail(Code::invalid, fmt::format("the etcd in PATH is version {}, and a member needs 3.4; "
-                                         "install that, or use an external etcd",
-                                         version.data()));
+  if (!has_run)
+    return fail(Code::not_found, "cannot run etcd; install it, as from the package etcd-server");
+  const std::string_view found = version.data();
+  if (found.starts_with("3.4.") ||
+      (found.starts_with("3.5.") && ::strverscmp(found.data(), kOldestEtcd35) >= 0))
+    return {};
+  return fail(Code::invalid,
+              fmt::format("the etcd in PATH is version {}, and a member needs 3.4, or 3.5 from {} "
+                          "on; install that, or use an external etcd",
+                          found, kOldestEtcd35));
 }
 
 std::vector<std::string> etcd_command(const EtcdMemberConfig& config, bool alone) {

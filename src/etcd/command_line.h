@@ -21,7 +21,7 @@ inline std::string peer_url(uint32_t id) { return "unix://" + socket_to_member(i
 // Removes the variables that would conflict with a member's own settings from this process.
 void set_etcd_environment(const EtcdMemberConfig& config);
 
-// A member reads and rewrites etcd's private files, so it runs only the version that it knows.
+// A member reads and rewrites etcd's private files, so it runs only the versions that it knows.
 Result<> check_etcd_version();
 
 // If `alone`, etcd removes every other member from the membership on its disk.

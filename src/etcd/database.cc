@@ -33,7 +33,7 @@ Result<> read_counters(const BoltBucket& bucket, EtcdDatabase& database) {
       database.compacted = number_in(value);
     } else if (name == "finishedCompactRev" && value.size() == kPlaceBytes) {
       finished = number_in(value);
-    } else {
+    } else if (name != "term" && name != "confState") {  // etcd 3.5 only writes these two.
       return fail(Code::corrupt, "it has an unknown counter");
     }
   }

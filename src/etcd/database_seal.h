@@ -18,6 +18,9 @@ struct DatabaseSeal {
   uint64_t applied = 0;  // Every later revision comes from an entry after this index.
   uint64_t term = 0;     // The member's current term at that time.
 
+  // No key had been written. etcd 3.5 may have applied entries all the same: the list of members.
+  bool is_empty() const { return revision == 1; }
+
   // One line with a checksum. Its length is fixed, so that one write replaces it in place.
   std::string to_text() const;
   static std::optional<DatabaseSeal> parse(ByteView text);

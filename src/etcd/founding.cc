@@ -26,7 +26,7 @@ Task<Founders::Verdict> Founders::count(std::span<EtcdPeer> peers, Duration time
       if (running->has_had_quorum) {
         with_history_.insert(peer.id());
       } else if (const Result<DiskNotes> notes = co_await fetch_notes(peer, timeout);
-                 notes && notes->pending_era > EraCause::cold_start && notes->seal.applied == 0) {
+                 notes && notes->pending_era > EraCause::cold_start && notes->seal.is_empty()) {
         with_history_.erase(peer.id());
         ++founders;
       } else {

@@ -52,7 +52,7 @@ Task<bool> RaftGate::shares_history(EtcdPeer& peer) {
   if (!has_history(own->reached) || !is_of_later_history(notes->seal.term, known_term_))
     co_return true;
   // It may merely be the last founder of this very history. Then the others still have a quorum.
-  if (notes->seal.applied == 0)
+  if (notes->seal.is_empty())
     co_return (co_await self_.commit_barrier(tuning::kEtcdPeerSilence)).has_value();
   spdlog::error("etcd/{} has begun anew without this member, which must catch up", peer.id());
   ::_exit(1);

@@ -16,10 +16,11 @@ class InstalledEtcd(unittest.TestCase):
     def test_another_version_is_refused(self) -> None:
         with Cluster(etcd_nodes=1) as cluster:
             cluster.kill("etcd/0")
-            newer = cluster.scratch / "etcd"
-            newer.write_text("#!/bin/sh\necho etcd Version: 3.5.16\n")
-            newer.chmod(0o755)
-            refused = run(*cluster.nodes["etcd/0"]["argv"], env={**os.environ, "PATH": str(cluster.scratch)}, check=False)
-            self.assertIn("is version 3.5.16, and a member needs 3.4", refused.stderr)
+            other = cluster.scratch / "etcd"
+            for version in "3.3.25", "3.5.2", "3.5.15", "3.6.4":
+                other.write_text(f"#!/bin/sh\necho etcd Version: {version}\n")
+                other.chmod(0o755)
+                refused = run(*cluster.nodes["etcd/0"]["argv"], env={**os.environ, "PATH": str(cluster.scratch)}, check=False)
+                self.assertIn(f"is version {version}, and a member needs 3.4, or 3.5 from 3.5.16 on", refused.stderr)
             cluster.restart("etcd/0")
             cluster.wait_healthy()

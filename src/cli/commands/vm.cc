@@ -10,6 +10,7 @@
 #include "cli/commands/vm_list.h"
 #include "cli/commands/vm_map.h"
 #include "daemon/process.h"
+#include "host/config/host_config.h"
 #include "launch/qemu_command.h"
 #include "registry/registry.h"
 
@@ -38,9 +39,12 @@ struct Options {
 };
 
 Result<uint32_t> host_meant(const Admin& admin, const Options& options) {
-  const std::optional<uint32_t> host = options.host ? options.host : admin.own_host();
-  if (!host) return fail(Code::invalid, "say which host runs the VM, with --host");
-  return *host;
+  if (const std::optional<uint32_t> host = options.host ? options.host : admin.own_host())
+    return *host;
+  // A standalone host's folder has the operator's key too.
+  const auto own = read_config<HostConfig>(std::filesystem::path(options.cluster) / "host.toml");
+  if (!own) return fail(Code::invalid, "say which host runs the VM, with --host");
+  return own->id;
 }
 
 Result<> add(Admin& admin, const Options& options) {

@@ -8,6 +8,7 @@ import tomllib
 import unittest
 from pathlib import Path
 
+from tests.harness.drive import needs_drives
 from tests.harness.processes import ROOT, TIERSWAP, run
 from tests.harness.scratch import scratch_folder
 from tests.harness.system_calls import injection
@@ -19,7 +20,7 @@ PRIVATELY = ["unshare", "--mount", "--net", "sh", "-ec",
              'for folder in lib/systemd var/lib run etc; do mount --no-mtab --bind "$0/$folder" /$folder; done; PATH=$0/bin:$PATH; exec "$@"']
 
 
-@unittest.skipIf(os.geteuid() != 0, "only root may make namespaces and loop devices")
+@unittest.skipIf(os.geteuid() != 0 or run("unshare", "--mount", "--net", "true", check=False).returncode != 0, "it needs a root that may make namespaces")
 class Setup(unittest.TestCase):
     def setUp(self) -> None:
         self.scratch = self.enterContext(scratch_folder())
@@ -52,12 +53,11 @@ class Setup(unittest.TestCase):
         self.assertIn(reason, self.setup(*words).stderr)
         self.assertEqual(self.files(), before)
 
-    def drive(self, contents: bytes) -> str:
-        file = self.scratch / f"drive{len(list(self.scratch.iterdir()))}"
-        file.write_bytes(contents)
-        device = run("losetup", "--find", "--show", file).stdout.strip()
+    def blank_drive(self, size: int) -> str:
+        (self.scratch / "drive").write_bytes(bytes(size))
+        device = str(run("losetup", "--find", "--show", self.scratch / "drive").stdout).strip()
         self.addCleanup(run, "losetup", "--detach", device)
-        return str(device)
+        return device
 
     def test_a_folder_gets_a_host_without_a_pool_or_latency_and_a_repeat_changes_nothing(self) -> None:
         self.assertIn(STOPS_AT_SYSTEMD, self.setup(self.folder, "--size", "64MiB").stderr)
@@ -68,21 +68,24 @@ class Setup(unittest.TestCase):
         (self.config / "etcd-member.first-start").unlink()  # As the member does.
         self.assert_refuses(STOPS_AT_SYSTEMD, f"{self.folder}/")
         self.assert_refuses("whose pages are not on", self.scratch)
-        self.assert_refuses("whose pages are not on", self.drive(bytes(8 * MIB)))
         self.assert_refuses("raise `nvm`", self.folder, "--size", "65MiB")
 
+    @needs_drives
     def test_a_drive_is_taken_only_if_all_of_it_is_blank_and_free(self) -> None:
-        for offset, mark in (0, b"tierswap"), (9 * MIB + 1, b"\1"), (16 * MIB + 511, b"\1"):
-            contents = (bytes(offset) + mark).ljust(16 * MIB + 512, b"\0")
-            self.assert_refuses("holds something else", used := self.drive(contents), "--size", "4MiB")
-            self.assertTrue(Path(used).read_bytes() == contents)
-        blank = self.drive(bytes(16 * MIB + 512))
+        blank = self.blank_drive(size := 16 * MIB + 512)
+        with open(os.open(blank, os.O_RDWR | os.O_SYNC), "r+b", buffering=0) as drive:
+            for offset, mark in (0, b"tierswap"), (9 * MIB + 1, b"\1"), (size - 1, b"\1"):
+                os.pwrite(drive.fileno(), mark, offset)
+                self.assert_refuses("holds something else", blank, "--size", "4MiB")
+                self.assertTrue((self.scratch / "drive").read_bytes() == (bytes(offset) + mark).ljust(size, b"\0"))
+                os.pwrite(drive.fileno(), bytes(len(mark)), offset)
         self.assert_refuses("has only 16", blank, "--size", "17MiB")
         with open(os.open(blank, os.O_RDONLY | os.O_EXCL)):
             self.assert_refuses("is in use", blank)
         self.assertIn(STOPS_AT_SYSTEMD, self.setup(blank).stderr)
         self.assertEqual((os.path.realpath(str(self.host()["nvm_device"])), self.host()["nvm"]), (blank, "16MiB"))
         self.assert_refuses(STOPS_AT_SYSTEMD, blank)
+        self.assert_refuses("whose pages are not on", self.folder)
 
     def test_a_slip_is_refused_with_its_cause(self) -> None:
         self.assert_refuses("cannot find the drive or folder", self.folder / "absent")

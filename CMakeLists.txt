@@ -66,6 +66,10 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 add_subdirectory(src)
 add_subdirectory(lab)
 
+# Boost 1.83's Beast uses what C++23 has deprecated, and clang blames the files that print a message with it.
+set_source_files_properties(src/io/linux/https_server.cc src/daemon/metrics_server.cc DIRECTORY src
+  PROPERTIES COMPILE_OPTIONS -Wno-deprecated-declarations)
+
 # Tests and fuzzers lie beside the code, and may use any layer.
 get_property(layers GLOBAL PROPERTY layers)
 file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS src/*_test.cc lab/*_test.cc)

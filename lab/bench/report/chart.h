@@ -1,6 +1,7 @@
 // Charts as inline SVG, which need no script. Their classes are styled by the page.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <vector>
 

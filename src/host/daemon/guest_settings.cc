@@ -10,7 +10,8 @@ namespace tierswap {
 // earlier.
 GuestParts with_dimms(const GuestRecords& records, pb::GuestRecord main, uint64_t ram_bytes) {
   std::multimap<int64_t, std::pair<std::string, pb::GuestRecord>, std::greater<>> latest_first;
-  for (const auto& [name, vm_id] : std::map(main.dimms().begin(), main.dimms().end())) {
+  const std::map<std::string, uint64_t> by_name(main.dimms().begin(), main.dimms().end());
+  for (const auto& [name, vm_id] : by_name) {
     std::optional<pb::GuestRecord> dimm = records.read(name);
     if (dimm && dimm->vm_id() != vm_id) dimm = records.read_last_run(name);
     if (!dimm || dimm->vm_id() != vm_id) continue;

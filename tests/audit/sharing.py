@@ -64,7 +64,7 @@ def borrower_attaches_last(rig):
     restart_beside_stopped_borrowers(rig, start_sharing(rig)[0])
 
 
-def borrower_attaches_last_under_a_cap(rig: Rig) -> None:
+def borrower_attaches_last_under_a_cap(rig):
     """The cap is the sum of the entitlements, so the budget may not rise."""
     meter = start_sharing(rig)[0]
     meter.cap = 3 * 768 + 256

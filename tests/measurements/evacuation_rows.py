@@ -1,10 +1,11 @@
 """Migrates several large guests off one host at once, and reports what that costs beside the same QEMUs unpaged.
 
-    python3 -m tests.measurements.evacuation_rows [--guests 3] [--gib 4] [--filled 0.9] [--mbit 10000] [--pool-share 0.1]
+    python3 -m tests.measurements.evacuation_rows [--guests 3] [--gib 4] [--filled 0.9] [--mbit 10000] [--pool-share 0.1] [--sharing machine]
 
 The guests stand still. Their pages are samples of real VMs, and each keeps ten sixteenths of its memory. This program
 stands in for their processors: it writes their pages in short runs, in a random order, so that those which are swapped
 out lie among the others. It also plays one neighbour on each host, and times its accesses. --mbit limits each stream.
+The source has no memory to lend. --sharing is the target's: with `machine` it has this machine's, and with `all` none either.
 """
 
 import argparse
@@ -157,13 +158,17 @@ def measure(options: argparse.Namespace, cluster: Cluster, is_paged: bool, stack
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    for name, default in ("guests", 3), ("gib", 4), ("filled", 0.9), ("mbit", 10000), ("pool-share", 0.1):
+    for name, default in ("guests", 3), ("gib", 4), ("filled", 0.9), ("mbit", 10000), ("pool-share", 0.1), ("sharing", "machine"):
         parser.add_argument(f"--{name}", type=type(default), default=default)
     options = parser.parse_args()
     total_mib = options.guests * options.gib * 1024
     # The sample packs to about a third.
     nvm_mib = 96 + int(total_mib * max(options.filled - 0.625, 0.1) * (1 - options.pool_share) * 0.4)
     with Cluster(hosts=2, etcd_nodes=1, host_dram="64MiB", host_nvm=f"{nvm_mib}MiB", pool_node_nvm=f"{total_mib // 2}MiB", overbook=4) as cluster:
+        cluster.node("host/1").configure(sharing=options.sharing)
+        cluster.kill("host/1")
+        cluster.restart("host/1")
+        cluster.wait_healthy()
         # The first round only makes the machine, which may be a VM, touch its own memory.
         for is_paged in False, False, True:
             with contextlib.ExitStack() as stack:

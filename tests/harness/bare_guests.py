@@ -100,6 +100,10 @@ class BareGuest(Domain):
         for offset in range(0, len(contents), PAGE):
             self._access(f"b64write {address + offset} {PAGE} {base64.b64encode(contents[offset:offset + PAGE]).decode()}")
 
+    def fill(self, size: int, byte: int, address: int = 0) -> None:
+        for offset in range(0, size, MIB):
+            self._access(f"memset {address + offset} {min(MIB, size - offset)} {byte}")
+
     def read(self, size: int, address: int = 0) -> bytes:
         return base64.b64decode(self._access(f"b64read {address} {size}"))
 

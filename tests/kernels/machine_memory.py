@@ -1,11 +1,14 @@
 """Guests that borrow the machine's free memory. It fills that memory, so it runs only in the emulated machine."""
 
 import mmap
+import os
 import re
+import subprocess
+import sys
 import unittest
 from pathlib import Path
 
-from tests.harness.bare_guests import MIB
+from tests.harness.bare_guests import MIB, BareGuest, BareGuestTest
 from tests.harness.cluster import Cluster
 from tests.harness.memory_guest import PAGE, MemoryGuest
 from tests.harness.processes import wait_until
@@ -69,6 +72,48 @@ class MachineMemory(unittest.TestCase):
         self.assertLess(borrower.resident_pages(), borrower.pages / 2)
         self.assert_intact(borrower)
         self.assert_intact(newcomer)
+
+
+@unittest.skipUnless(Path("/job/command").exists(), "needs the emulated machine")
+class RunningOut(BareGuestTest):
+    """Its guests are processes of their own. The machine has 720 MiB left for them, and no process holds the rest."""
+
+    def setUp(self) -> None:
+        self.start_cluster(sharing="machine", pool_nodes=0, host_nvm="512MiB", overbook=4)
+        self.restart_host(shield=True)
+        self.addCleanup(os.close, ballast := os.memfd_create("ballast"))
+        os.posix_fallocate(ballast, 0, (available_mib() - 720) * MIB)
+
+    def start(self, name: str, mib: int) -> BareGuest:
+        guest = self.add_guest(name, mib, ENTITLED_MIB)
+        guest.monitor("query-status")
+        return guest
+
+    def test_a_process_that_outgrows_the_machine_while_the_daemon_is_down_is_killed_and_no_guest(self) -> None:
+        guest = self.start("web", 384)
+        guest.fill(384 * MIB, 0xaa)
+        self.cluster.kill("host/0")
+        # Each of the four stays far smaller than the guest.
+        grow = "import mmap, sys; held = mmap.mmap(-1, 160 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE); print(flush=True); sys.stdin.read()"
+        before = kills()
+        for _ in range(4):
+            grower = self.enterContext(subprocess.Popen([sys.executable, "-c", grow], stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+            assert grower.stdout
+            grower.stdout.readline()
+        self.assertGreater(kills(), before)
+        self.assertEqual(guest.failure(), "")
+
+    def test_of_two_guests_that_have_touched_nothing_only_one_can_be_unpaged(self) -> None:
+        first = self.start("first", 400)
+        self.start("second", 400)
+        self.cluster.command("vm", "unpage", "first")
+        self.assertIn("so it stays paged", self.cluster.command("vm", "unpage", "second", check=False).stderr)
+        self.cluster.command("vm", "rm", "first")
+        self.restart_host()
+        wait_until(lambda: self.cluster.vm("second")["resident_limit_bytes"] > 0, "the second to attach again")
+        self.assertIn("so it stays paged", self.cluster.command("vm", "unpage", "second", check=False).stderr)
+        first.quit()
+        self.cluster.command("vm", "unpage", "second")
 
 
 if __name__ == "__main__":

@@ -74,7 +74,8 @@ Settings settings_of(HostConfig& config) {
               "Whether the cluster has pool nodes. If so, an etcd that lists none has forgotten "
               "them."},
              {"shield", &config.shield,
-              "Whether to lock the daemon's memory and keep the OOM killer off it."},
+              "Whether to lock the daemon's memory, keep the OOM killer off it, and have that take "
+              "guests last."},
              {"vm_metrics", &config.vm_metrics, "Whether the metrics include series for each VM."},
          } +
          storage_settings(config);

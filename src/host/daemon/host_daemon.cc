@@ -24,6 +24,7 @@
 #include "host/daemon/unpaged_demand.h"
 #include "host/daemon/vm_sockets.h"
 #include "host/pager/housekeeping_cores.h"
+#include "host/pager/released_ram.h"
 #include "registry/registry.h"
 #include "rpc/server.h"
 
@@ -39,9 +40,14 @@ Result<Bytes> read_secret(const std::filesystem::path& file) {
                                          file.string(), kSecretBytes));
 }
 
-Result<MachineMemory> read_memory_with_demand() {
+Result<MachineMemory> read_memory_with_demand(const std::filesystem::path& socket_folder) {
+  // These are read first, so that a page that is touched meanwhile counts twice, and not never.
+  int64_t promised = 0;
+  for (const ReleasedRam& ram : find_released_ram(socket_folder)) promised += ram.untouched_pages;
   Result<MachineMemory> memory = read_machine_memory();
-  if (memory) memory->awaited = static_cast<int64_t>(UnpagedDemand::bytes() / kPageSize);
+  if (!memory) return memory;
+  memory->awaited = static_cast<int64_t>(UnpagedDemand::bytes() / kPageSize);
+  memory->promised = promised;
   return memory;
 }
 
@@ -55,7 +61,7 @@ ShardOptions shard_options(const HostConfig& config, const Bytes& secret,
           .has_pool = config.has_pool,
           .dram_bytes = config.dram,
           .sharing = parse_sharing(config.sharing).value_or(Sharing::none),
-          .machine_reader = read_memory_with_demand,
+          .machine_reader = std::bind_front(read_memory_with_demand, config.socket_folder()),
           .memory_cap_bytes = saved_memory_cap(config),
           .stall_target = config.stall_target,
           .index_memory = config.index_memory,

@@ -336,6 +336,7 @@ Task<Result<std::optional<pb::GuestRecord>>> LaunchServer::record_of(std::string
 
 // A status reads the machine's memory anew.
 Task<Result<launch::Vm>> LaunchServer::make_room(uint64_t ram_bytes, ClientProcess launcher) {
+  if (config_.shield) launcher.shield_from_oom_killer();
   if (!unpaged_) co_return launch::Vm();
   unpaged_->announce(launcher, ram_bytes);
   const pb::HostStatus now = co_await control_.status();

@@ -241,7 +241,7 @@ Result<VmSockets::FrontEnds> VmSockets::open_front_ends(const VmBackends& vm,
   auto disk = NbdExport::open(loop_, vm.disk, *mode, borrowed_, paths.nbd(),
                               std::chrono::seconds(config_.write_timeout_s));
   if (!disk) return fail(disk);
-  auto memory = MemoryEndpoint::open(loop_, vm.memory, *mode, paths.memory());
+  auto memory = MemoryEndpoint::open(loop_, vm.memory, *mode, paths.memory(), config_.shield);
   if (!memory) return fail(memory);
   Result<> shared;
   for (const std::string& file : locked_files(paths)) {

@@ -15,6 +15,7 @@
 #include "host/pager/hot_pages.h"
 #include "host/pager/linux_guest_memory.h"
 #include "host/pager/pager.h"
+#include "host/pager/released_ram.h"
 #include "host/pager/stopped_guest.h"
 #include "host/pager/tuning.h"
 #include "host/swap/cgroups.h"
@@ -25,10 +26,8 @@
 namespace tierswap {
 namespace {
 
-// Call it before the request's descriptors are taken.
-EnclosureFinder enclosures_of(pid_t process, const attach::Request& request) {
-  const auto nodes = std::make_shared<GuestNodes>(process, request.descriptors[attach::kMemory],
-                                                  uint64_t{request.hello.pages} * kPageSize);
+EnclosureFinder enclosures_of(pid_t process, const Fd& memory, uint64_t bytes) {
+  const auto nodes = std::make_shared<GuestNodes>(process, memory, bytes);
   return [process, nodes] {
     Result<std::vector<Enclosure>> all = nodes->enclosures();
     if (!all) return all;
@@ -37,6 +36,18 @@ EnclosureFinder enclosures_of(pid_t process, const attach::Request& request) {
     if (cgroups) cgroups->insert(cgroups->end(), all->begin(), all->end());
     return cgroups;
   };
+}
+
+// What the released guests within each enclosure have yet to touch, by its name.
+std::map<std::string, int64_t> promised_to_released(const std::filesystem::path& socket_folder) {
+  std::map<std::string, int64_t> pages;
+  for (const ReleasedRam& ram : find_released_ram(socket_folder)) {
+    const Fd memory(::open(ram.file.c_str(), O_RDWR | O_CLOEXEC));
+    const EnclosureFinder finder = enclosures_of(ram.process, memory, ram.bytes);
+    for (const Enclosure& one : finder().value_or(std::vector<Enclosure>()))
+      pages[one.name] += ram.untouched_pages;
+  }
+  return pages;
 }
 
 bool is_hung_up(const Fd& socket) {
@@ -77,13 +88,14 @@ enum class Paging : uint8_t { on, ending, ended };
 class Endpoint final : public MemoryEndpoint {
  public:
   Endpoint(LinuxLoop& loop, MemoryBackend backend, VmMode& mode,
-           std::unique_ptr<UnixListener> listener, std::string path, Fd lock)
+           std::unique_ptr<UnixListener> listener, std::string path, Fd lock, bool shields)
       : loop_(loop),
         backend_(backend),
         mode_(mode),
         listener_(std::move(listener)),
         path_(std::move(path)),
         lock_(std::move(lock)),
+        shields_(shields),
         changed_(loop) {
     const bool had_guest = ::lseek(lock_.get(), 0, SEEK_END) > 0;
     if (had_guest) mode_.recall_as_memory();
@@ -203,8 +215,11 @@ class Endpoint final : public MemoryEndpoint {
     }
   }
 
+  // Once released, it takes what it has yet to touch at once. So borrowers must have given that up.
   Task<> unpage(Guest& guest) {
     co_await guest.pager.bring_all_back();
+    while (guest.memory.noted_limit() < guest.memory.pages())
+      co_await loop_.sleep(tuning::kGrantInterval);
     guest.has_all_pages = true;
     changed_.notify();
   }
@@ -304,8 +319,10 @@ class Endpoint final : public MemoryEndpoint {
   Result<> check_enclosures(int64_t minimum) const {
     const int64_t own = std::max<int64_t>(guest_->pager.held_pages(), minimum_of(guest_->memory));
     if (minimum <= own) return {};
+    std::map<std::string, int64_t> released = promised_to_released(socket_folder());
     for (const Enclosure& one : guest_->enclosures().value_or(std::vector<Enclosure>())) {
-      const int64_t spoken_for = one.used + backend_.budget.unused_minimums(one.name);
+      const int64_t spoken_for =
+          one.used + backend_.budget.unused_minimums(one.name) + released[one.name];
       const int64_t room = std::max<int64_t>(own + one.limit - spoken_for, 0);
       if (minimum <= room) continue;
       const char* remedy = one.name.starts_with('/') ? "raise that cgroup's limit" : "make room";
@@ -393,13 +410,15 @@ class Endpoint final : public MemoryEndpoint {
     const HelloNote note = HelloNote::of(process, request);
     const LinuxGuestMemory::Link link{socket, watch, std::bind_front(&Endpoint::note_limit, this),
                                       process.id};
-    const EnclosureFinder finder = enclosures_of(process.id, request);
+    const EnclosureFinder finder = enclosures_of(process.id, request.descriptors[attach::kMemory],
+                                                 uint64_t{request.hello.pages} * kPageSize);
     const auto memory = LinuxGuestMemory::adopt(link, std::move(request), backend_.space.spec());
     if (!memory) co_return fail(memory);
     if (const Result<> admitted = admit(**memory, process); !admitted) co_return admitted;
     const Result<> kept = (*memory)->keep_versions_in(attach::versions_path(path_), backend_.cache);
     if (!kept) co_return kept;
 
+    if (shields_) process.shield_from_oom_killer();
     mode_.take_as_memory();
     releasing_.reset();
     reserve(minimum_of(**memory));
@@ -411,6 +430,7 @@ class Endpoint final : public MemoryEndpoint {
     // No page may be evicted from a guest that can find a release among its notices.
     if (has_all_pages) remove_hello_note(path_);
     if (has_all_pages && (*memory)->try_release()) {
+      note_released_ram(socket_folder(), note);
       note_paging(Paging::ended);
       spdlog::info("the guest of {} has all of its pages, and is paged no more", name());
     }
@@ -442,8 +462,7 @@ class Endpoint final : public MemoryEndpoint {
       if (const Result<> saved = clients.set_guest(process, memory.pages()); !saved)
         return fail(Code::unreachable, saved.error().message);
     }
-    if (admitted && !is_running)
-      ::unlink(former_record_path(std::filesystem::path(path_).parent_path(), vm.name()).c_str());
+    if (admitted && !is_running) ::unlink(former_record_path(socket_folder(), vm.name()).c_str());
     if (admitted || terms) remove_terms(path_);
     return admitted;
   }
@@ -515,6 +534,7 @@ class Endpoint final : public MemoryEndpoint {
     std::ignore = ::ftruncate(lock_.get(), 0);
   }
 
+  std::filesystem::path socket_folder() const { return std::filesystem::path(path_).parent_path(); }
   std::string name() const { return "VM " + backend_.space.spec().name(); }
 
   LinuxLoop& loop_;
@@ -523,6 +543,7 @@ class Endpoint final : public MemoryEndpoint {
   std::unique_ptr<UnixListener> listener_;
   std::string path_;
   Fd lock_;
+  bool shields_;
   MemoryBudget::Reservation reservation_{backend_.budget,
                                          guest_name_of(backend_.space.spec().name())};
   Guest* guest_ = nullptr;
@@ -567,15 +588,15 @@ Result<ResidentLimits> changed_limits(ResidentLimits limits, const pb::VmLimits&
 }
 
 Result<std::unique_ptr<MemoryEndpoint>> MemoryEndpoint::open(LinuxLoop& loop, MemoryBackend backend,
-                                                             VmMode& mode,
-                                                             const std::string& path) {
+                                                             VmMode& mode, const std::string& path,
+                                                             bool shields) {
   auto listener = UnixListener::open(loop, path);
   if (!listener) return fail(listener);
   const std::string lock_path = attach::lock_path(path);
   Fd lock(::open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!lock) return fail_errno("cannot open " + lock_path);
   return std::make_unique<Endpoint>(loop, backend, mode, std::move(*listener), path,
-                                    std::move(lock));
+                                    std::move(lock), shields);
 }
 
 }  // namespace tierswap

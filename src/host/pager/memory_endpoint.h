@@ -40,9 +40,11 @@ class MemoryEndpoint {
   static constexpr size_t kMaxDescriptors =
       kMaxConnections * (1 + attach::kMaxDescriptors) + 2 + tuning::kMaxFollowedThreads + 9;
 
-  // Replaces a socket left at `path`, and keeps `path`.lock and `path`.versions beside it.
+  // Replaces a socket left at `path`, and keeps `path`.lock and `path`.versions beside it. With
+  // `shields`, the OOM killer takes its guests last.
   static Result<std::unique_ptr<MemoryEndpoint>> open(LinuxLoop& loop, MemoryBackend backend,
-                                                      VmMode& mode, const std::string& path);
+                                                      VmMode& mode, const std::string& path,
+                                                      bool shields = false);
 
   // Leaves no task behind. An attached guest keeps its pages, and waits for the next endpoint.
   virtual ~MemoryEndpoint() = default;

@@ -25,14 +25,13 @@ HelloNote::File identify(const Fd& file) {
   return {about.st_dev, about.st_ino};
 }
 
-// Any other file may be on a server that hangs, and a stat or a close would then hold up the loop.
+}  // namespace
+
 bool may_be_part_of_hello(const fs::path& descriptor) {
   std::error_code unknown;
   const std::string name = fs::read_symlink(descriptor, unknown);
   return name.starts_with("/memfd:") || name == "anon_inode:[userfaultfd]";
 }
-
-}  // namespace
 
 HelloNote HelloNote::of(const ClientProcess& process, const attach::Request& request) {
   HelloNote note{process, request.hello};

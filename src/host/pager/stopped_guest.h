@@ -3,6 +3,8 @@
 // shard's loop.
 #pragma once
 
+#include <filesystem>
+
 #include "attach/protocol.h"
 #include "base/task.h"
 #include "host/swap/client_process.h"
@@ -24,6 +26,10 @@ struct HelloNote {
   attach::Hello hello;
   std::array<File, attach::kMaxDescriptors> files{};
 };
+
+// For a descriptor in /proc. Any other file may be on a server that hangs, and a stat or a close
+// would then hold up the loop.
+bool may_be_part_of_hello(const std::filesystem::path& descriptor);
 
 // The note is a file beside the socket. Without it, the next daemon just waits for the guest.
 void leave_hello_note(const std::string& socket, const HelloNote& note);

@@ -12,6 +12,7 @@
 #include <sstream>
 
 #include "host/swap/cgroups.h"
+#include "host/swap/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -106,6 +107,13 @@ Result<> ClientProcess::kill() const {
     return fail(Code::not_found, "/proc does not show " + name());
   if (::syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0) == 0) return {};
   return fail_errno("cannot kill " + name());
+}
+
+// The file is opened first, so that it is of the process whose start is then compared.
+void ClientProcess::shield_from_oom_killer() const {
+  std::fstream file(fmt::format("/proc/{}/oom_score_adj", id));
+  if (int now = 0; is_visible() && start_of(id) == started && file >> now && now == 0)
+    file.seekp(0) << tuning::kGuestOomScoreAdjustment << std::flush;
 }
 
 Duration ClientProcess::age() const {

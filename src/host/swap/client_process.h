@@ -34,6 +34,10 @@ struct ClientProcess {
   Duration age() const;  // Zero if /proc does not say.
   // Never hits a later process that has its id. It succeeds if the process has exited.
   Result<> kill() const;
+  // Has the kernel kill it, and the children that it starts, only after ordinary processes. An
+  // adjustment that its operator has made stands. It needs CAP_SYS_RESOURCE, as the daemon's own
+  // shield does, whose failure has been logged.
+  void shield_from_oom_killer() const;
 
   pid_t id = 0;          // Zero if the daemon's PID namespace does not show it.
   uint64_t started = 0;  // In ticks since the machine booted. Zero if /proc does not say.

@@ -46,7 +46,7 @@ int64_t MachineMemory::room() const {
 // Pages that the kernel has swapped out have made room, but they are owed it again. To lend that
 // room would make the kernel swap out more, and guests' pages among them.
 int64_t MachineMemory::room_for_loans() const {
-  return available - swapped - awaited - tuning::kLoanReserveBytes / kPageBytes -
+  return available - swapped - awaited - promised - tuning::kLoanReserveBytes / kPageBytes -
          total / tuning::kMachineBytesPerLoanReserveByte;
 }
 

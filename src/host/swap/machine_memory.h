@@ -21,7 +21,8 @@ struct MachineMemory {
   int64_t total = 0;
   int64_t available = 0;  // Free, or cache that the kernel can drop.
   int64_t swapped = 0;    // In the kernel's own swap, and not in memory too.
-  int64_t awaited = 0;    // What unpaged guests have yet to touch.
+  int64_t awaited = 0;    // What guests that began unpaged have yet to touch.
+  int64_t promised = 0;   // The same for those that were unpaged by an order, which reserved it.
 };
 
 using MachineReader = std::function<Result<MachineMemory>()>;

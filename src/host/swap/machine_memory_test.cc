@@ -51,5 +51,20 @@ TEST(MachineMemoryTest, AGuestIsRefusedIfOtherProgramsLeaveNoRoomForItsMinimum) 
   EXPECT_TRUE(second.check(401));
 }
 
+TEST(MachineMemoryTest, WhatUnpagedGuestsHaveYetToTouchIsNotPromisedAgain) {
+  sim::World world;
+  const MachineMemory machine{
+      .available = 1000 - MachineMemory().room(), .awaited = 200, .promised = 300};
+  MemoryBudget budget(world.loop, Sharing::machine, 0, {}, [&] { return machine; });
+  MemoryBudget::Reservation guest(budget, "web");
+  EXPECT_TRUE(guest.check(700)) << "guests that began unpaged keep no newcomer out";
+  EXPECT_FALSE(guest.check(701));
+  guest.set(100);
+  EXPECT_TRUE(guest.check(500));
+  EXPECT_FALSE(guest.check(501));
+  EXPECT_EQ(machine.room_for_loans(),
+            MachineMemory{.available = machine.available - 500}.room_for_loans());
+}
+
 }  // namespace
 }  // namespace tierswap

@@ -23,6 +23,7 @@ MemoryBudget::Membership::Membership(MemoryBudget& budget, User& user, bool retu
     entitlement_ = share_.entitlement;
   }
   budget_.members_.push_back(this);
+  budget_.burst_.skip_next_change();
   if (finder) {
     note(finder());  // Before anything is granted.
     tasks_.spawn(follow_enclosures(std::move(finder)));
@@ -57,6 +58,7 @@ MemoryBudget::Membership::~Membership() {
   budget_.allowance_ -= user_.limit();
   budget_.in_force_ += overdraft_;
   budget_.members_.remove(this);
+  budget_.burst_.skip_next_change();
 }
 
 // A new or larger entitlement brings memory with it.
@@ -96,7 +98,8 @@ bool MemoryBudget::Reservation::has_just_had(int64_t pages) const {
 }
 
 Result<> MemoryBudget::Reservation::check(int64_t pages) const {
-  const int64_t capacity = budget_.present_capacity();
+  const int64_t capacity =
+      budget_.present_capacity(is_set() ? Asker::running_guest : Asker::newcomer);
   int64_t withheld = 0;  // Nothing can be evicted from a guest that is absent.
   for (const auto& [other, limit] : budget_.absent_limits_) {
     if (other != this) withheld += std::max<int64_t>(limit - other->pages_, 0);
@@ -155,11 +158,14 @@ int64_t MemoryBudget::capacity() const {
   return cap_ > 0 && dram_ > 0 ? std::min(cap_, dram_) : std::max(cap_, dram_);
 }
 
-// The machine counts absentees among its other users.
-int64_t MemoryBudget::present_capacity() const {
+// The machine counts absentees among its other users. Guests that began unpaged were promised
+// nothing, and may never touch their RAM. So they keep no newcomer out, but a running guest, which
+// loses nothing by a refusal, gets none of what they may take.
+int64_t MemoryBudget::present_capacity(Asker asker) const {
   const Result<MachineMemory> machine = reader_ ? reader_() : fail(Code::not_found);
   if (!machine) return capacity();
-  int64_t room = held() + machine->room();
+  int64_t room = held() + machine->room() - machine->promised;
+  if (asker == Asker::running_guest) room -= machine->awaited;
   for (const auto& [guest, limit] : absent_limits_) room += limit;
   return std::clamp<int64_t>(room, 1, capacity() > 0 ? capacity() : INT64_MAX);
 }
@@ -175,8 +181,11 @@ int64_t MemoryBudget::held() const {
 void MemoryBudget::read_machine() {
   const auto is_guest = [](const Membership* member) { return member->user_.is_guest(); };
   if (!reader_ || std::ranges::none_of(members_, is_guest)) return machine_.reset();
-  if (const Result<MachineMemory> machine = reader_())
-    machine_ = {held() + machine->room(), held() + machine->room_for_loans()};
+  if (const Result<MachineMemory> machine = reader_()) {
+    const int64_t pages = held();
+    burst_.note(loop_.now(), *machine, pages, total());
+    machine_ = {pages + machine->room(), pages + machine->room_for_loans() - burst_.pages()};
+  }
   // Loans that are in use stay, for to call them in would use up what room the tiers have left.
   const int64_t in_use = std::min(granted(), sum_of(&MemoryShare::needed));
   if (swap_room_) most_loans_ = std::max(swap_room_(), in_use - sum_of(&MemoryShare::entitlement));

@@ -20,6 +20,7 @@
 #include "base/result.h"
 #include "format/status.pb.h"
 #include "host/placement/balancer.h"
+#include "host/swap/burst_meter.h"
 #include "host/swap/enclosure.h"
 #include "host/swap/machine_memory.h"
 #include "io/signal.h"
@@ -157,10 +158,13 @@ class MemoryBudget {
     int64_t for_loans;
   };
 
+  enum class Asker : uint8_t { newcomer, running_guest };
+
   static MemoryShare described(const Membership& member);
   int64_t sum_of(int64_t MemoryShare::* field) const;
-  int64_t capacity() const;          // Zero if there is no limit.
-  int64_t present_capacity() const;  // The same, or what the machine has left now if that is less.
+  int64_t capacity() const;  // Zero if there is no limit.
+  // The same, or what the machine has left now if that is less.
+  int64_t present_capacity(Asker asker = Asker::newcomer) const;
   int64_t held() const;
   void read_machine();
   int64_t wanted() const;  // What the members would get if they were alone, and had no cap.
@@ -188,6 +192,7 @@ class MemoryBudget {
   std::function<void(uint64_t)> save_;
   MachineReader reader_;
   std::optional<Room> machine_;  // There is none while there is no guest.
+  BurstMeter burst_;
   std::function<int64_t()> swap_room_;
   int64_t most_loans_ = INT64_MAX;  // At the last reading.
   int64_t cap_ = 0;

@@ -42,6 +42,15 @@ constexpr int64_t kLoanReserveBytes = 128 * kMiB;
 constexpr int64_t kMachineBytesPerLoanReserveByte = 16;
 // Larger loans take longer to repay, so it keeps one more page for so many that it has lent.
 constexpr int64_t kLentPagesPerReservedPage = 4;
+// Until they have been seen to, guests are taken to repay this many pages a second, as on a very
+// busy machine. The measured rate is averaged over the time below. Its floor makes a burst fade
+// even while nothing can be swapped out.
+constexpr double kAssumedRepaymentRate = 32'768;
+constexpr Duration kRepaymentRateTime = 1s;
+constexpr double kLeastRepaymentRate = 4096;
+// A guest's oom_score_adj. The kernel then takes any ordinary process first, unless the guest holds
+// four fifths of the machine. It still takes a guest before the daemon, D-Bus or udev.
+constexpr int kGuestOomScoreAdjustment = -800;
 
 // A throttled VM gets its next pages this often.
 constexpr Duration kThrottleRefillInterval = 20ms;

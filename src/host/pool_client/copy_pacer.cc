@@ -5,11 +5,11 @@
 
 namespace tierswap {
 
-Task<pb::Reply> CopyPacer::send(Peer& node, Task<pb::Reply> put, Duration timeout) {
+Task<pb::Reply> CopyPacer::send(Peer& urgent, Task<pb::Reply> put, Duration timeout) {
   while (!has_room()) co_await arrived_.wait(*on_link_.begin() + tuning::kMaxCopyTurn);
   std::vector<Task<pb::Reply>> calls;
   calls.push_back(std::move(put));
-  calls.push_back(await_arrival(node, timeout));
+  calls.push_back(time_ping(urgent, timeout));
   std::vector<pb::Reply> replies = co_await gather(std::move(calls));
   co_return std::move(replies[0]);
 }
@@ -19,13 +19,14 @@ bool CopyPacer::has_room() {
   return on_link_.empty() || time_per_copy_ * (std::ssize(on_link_) + 1) <= tuning::kMaxCopyQueue;
 }
 
-// The node answers a ping once all that was sent before it has arrived.
-Task<pb::Reply> CopyPacer::await_arrival(Peer& node, Duration timeout) {
+// On the copy's own connection, a ping would wait for its encryption and decryption too, and so
+// allow one copy at a time on any link.
+Task<pb::Reply> CopyPacer::time_ping(Peer& urgent, Duration timeout) {
   const Time start = *on_link_.insert(loop_.now());
   const int64_t copies = std::ssize(on_link_);
   pb::Request ping;
   ping.mutable_ping();
-  pb::Reply reply = co_await node.call_patiently(std::move(ping), timeout);
+  pb::Reply reply = co_await urgent.call_patiently(std::move(ping), timeout);
   if (outcome(reply)) time_per_copy_ = (loop_.now() - start) / copies;
   if (const auto own = on_link_.find(start); own != on_link_.end()) on_link_.erase(own);
   arrived_.notify();

@@ -21,7 +21,7 @@ Task<pb::Reply> put_on_pair(Loop& loop, PoolLinks& links, PermitRequester& permi
   std::vector<Task<pb::Reply>> calls;
   for (const size_t i : {0, 1}) {
     Task<pb::Reply> put = links.carry_to(nodes, *versions, i, std::move(requests[i]), timeout);
-    calls.push_back(is_long ? links.pacer().send(nodes[i]->writes, std::move(put), timeout)
+    calls.push_back(is_long ? links.pacer().send(nodes[i]->reads, std::move(put), timeout)
                             : std::move(put));
   }
   const std::vector<pb::Reply> replies = co_await gather(std::move(calls));

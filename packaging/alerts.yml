@@ -71,7 +71,7 @@ groups:
         annotations:
           summary: "Guests of {{ $labels.instance }} keep waiting for lack of {{ $labels.resource }}. See STALLED."
 
-      # Only a host with `vm_metrics` names the VM.
+      # A host with `vm_metrics = false` names no VM.
       - alert: TierswapVmThrashing
         expr: >
           max_over_time(tierswap_vm_thrashing[1m]) > 0
@@ -79,7 +79,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: '{{ or $labels.vm "A VM that `tierswap status` names" }} thrashes on {{ $labels.instance }}. See THRASHING.'
+          summary: '{{ or $labels.domain "A VM that `tierswap status` names" }}{{ with $labels.uuid }} ({{ . }}){{ end }} thrashes on {{ $labels.instance }}. See THRASHING.'
 
       - alert: TierswapWriteBudgetSpent
         expr: max_over_time(tierswap_throttled_vms{limit="write_budget"}[1m]) > 0

@@ -136,8 +136,14 @@ Task<api::Json> Admin::Parts::describe_host(uint32_t host, std::string address) 
   Result<HostClient> client = co_await HostClient::connect(loop, host, address, config.tls);
   Result<api::Json> described = client ? Result<api::Json>() : fail(client);
   if (client) described = co_await client->host();
-  if (described) co_return *described;
-  co_return api::Json{{"name", host_name(host)}, {"error", described.error().message}};
+  if (!described)
+    co_return api::Json{{"name", host_name(host)}, {"error", described.error().message}};
+  if (const Result<api::Json> guests = co_await client->guests()) {
+    uint64_t bytes = 0;
+    for (const api::Json& guest : *guests) bytes += guest.value("unpaged_bytes", 0UL);
+    (*described)["unpaged_bytes"] = bytes;
+  }
+  co_return *described;
 }
 
 Task<Admin::HostList> Admin::Parts::list_hosts() {

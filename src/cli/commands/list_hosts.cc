@@ -23,14 +23,15 @@ const char* state_of(const Json& host) {
 }
 
 void print_table(const Json& hosts) {
-  static constexpr auto kRow = "{:<9} {:<9} {:>4} {:>9} {:>9} {:>9} {:>6} {:>6} {:>9} {:>9}\n";
+  static constexpr auto kRow =
+      "{:<9} {:<9} {:>4} {:>9} {:>9} {:>9} {:>6} {:>6} {:>9} {:>9} {:>9}\n";
   fmt::print(kRow, "HOST", "STATE", "VMS", "QUOTAS", "USED", "ROOM", "STALL", "WORST", "MEMORY",
-             "SPARE");
+             "SPARE", "UNPAGED");
   for (const Json& host : hosts) {
     const std::string name = host.value("name", "");
     if (!host.value("serving", false)) {
       fmt::print(kRow, name, host.contains("error") ? "silent" : "waiting", "?", "?", "?", "?", "?",
-                 "?", "?", "?");
+                 "?", "?", "?", "?");
       continue;
     }
     const auto size = [&](const char* field) { return format_size(host.value(field, 0UL)); };
@@ -39,7 +40,8 @@ void print_table(const Json& hosts) {
     };
     fmt::print(kRow, name, state_of(host), host.value("vms", 0), size("quota_bytes"),
                size("used_bytes"), size("room_bytes"), share("mean_stall"), share("worst_stall"),
-               size("memory_budget_bytes"), size("memory_spare_bytes"));
+               size("memory_budget_bytes"), size("memory_spare_bytes"),
+               host.contains("unpaged_bytes") ? size("unpaged_bytes") : "?");
   }
 }
 

@@ -37,10 +37,7 @@ struct HostConfig : StorageConfig {
   uint64_t request_memory = 4 * kGiB;
   bool has_pool = true;
   bool shield = true;
-  // Adds series for each VM to the metrics, which show who stalls or swaps. Neither that gain nor
-  // its cost was measured. It is off because the metrics port asks for no key, and the series
-  // carry the VMs' names (journal/076). Turn it on where only the operator can reach that port.
-  bool vm_metrics = false;
+  bool vm_metrics = true;
 
   const std::filesystem::path& socket_folder() const { return sockets.empty() ? runtime : sockets; }
 };

@@ -76,7 +76,7 @@ Task<HealthReport> report_health(const LinuxLoop& loop, const ShardThread& shard
   metrics.loop_turn("control", loop.longest_turn());
   metrics.loop_turn("shard", shard.longest_turn());
   metrics.io_thread_turn();
-  co_return health_report(co_await control.status(), each_vm, std::move(metrics));
+  co_return co_await health_report(control, each_vm, std::move(metrics));
 }
 
 Task<pb::Reply> answer(const HostConfig& config, ShardThread& shard, KeyUpdater& keys,

@@ -2,11 +2,21 @@
 
 #include "api/resources.h"
 #include "base/limits.h"
+#include "host/pager/memory_endpoint.h"
 
 namespace tierswap {
 namespace {
 
 using Labels = MetricSet::Labels;
+
+constexpr std::array kShortages = {std::pair{"quota", pb::QUOTA}, std::pair{"room", pb::ROOM},
+                                   std::pair{"pool", pb::POOL_ACCESS}};
+constexpr std::array kThrottles = {std::pair{"swap_rate", pb::SWAP_RATE},
+                                   std::pair{"write_budget", pb::WRITE_BUDGET}};
+constexpr std::array kStallCauses = {
+    std::pair{"memory", pb::MEMORY}, std::pair{"local_nvm", pb::LOCAL_NVM},
+    std::pair{"free_space", pb::FREE_SPACE}, std::pair{"host_speed", pb::HOST_SPEED},
+    std::pair{"pool_speed", pb::POOL_SPEED}};
 
 Labels with(Labels labels, Labels::value_type extra) {
   labels.push_back(std::move(extra));
@@ -22,16 +32,48 @@ void add_tier(MetricSet& metrics, const Labels& labels, const pb::TierStatus& ti
                     tier.demand_swap_in());
 }
 
-void add_vm(MetricSet& metrics, const pb::VmStatus& vm) {
-  const Labels labels = {{"vm", vm.spec().name()}};
+// By VM id. A hot-plugged DIMM has a VM of its own, and its guest's domain.
+std::map<uint64_t, Labels> domains_of(const pb::ShardStatus& shard, const GuestRecords& records) {
+  std::map<uint64_t, Labels> domains;
+  for (const pb::VmStatus& vm : shard.vms()) {
+    std::optional<pb::GuestRecord> record = records.read(vm.spec().name());
+    if (!record || !is_record_of(vm.spec(), *record)) record.emplace();
+    // A launcher may have named any text as the UUID.
+    const Labels domain = {{"domain", guest_name_of(vm.spec().name())},
+                           {"uuid", api::parse_uuid(record->start().uuid()).value_or("")}};
+    domains.try_emplace(vm.spec().id(), domain);
+    for (const auto& [name, id] : record->dimms()) domains[id] = domain;
+  }
+  return domains;
+}
+
+void add_stall_causes(MetricSet& metrics, const Labels& labels, const pb::VmStatus& vm) {
+  std::vector<const char*> causes;
+  const auto note = [&](const auto& names, auto value) {
+    for (const auto& [name, named] : names) {
+      if (named == value) causes.push_back(name);
+    }
+  };
+  note(kStallCauses, vm.stall_cause());
+  note(kShortages, vm.shortage());
+  note(kThrottles, vm.throttled_by());
+  if (causes.empty()) causes.push_back("none");
+  for (const char* cause : causes) {
+    metrics.number("vm_stall_cause", "1 for each shortage or limit that keeps the guest waiting.",
+                   with(labels, {"cause", cause}), 1);
+  }
+}
+
+void add_vm(MetricSet& metrics, const Labels& labels, const pb::VmStatus& vm) {
+  add_stall_causes(metrics, labels, vm);
   metrics.number("vm_quota_bytes", "The most that the VM may have swapped out.", labels,
                  vm.spec().quota_bytes());
   metrics.number("vm_entitlement_bytes", "The host memory that its paged guest is entitled to.",
                  labels, vm.resident_limit_bytes());
   metrics.number("vm_resident_bytes", "The host memory that its paged guest holds.", labels,
                  vm.memory().held_bytes());
-  metrics.number("vm_working_set_bytes", "The same, and the swapped-out pages that are in use.",
-                 labels, vm.memory().working_set_bytes());
+  metrics.number("vm_working_set_bytes", "An estimate of the host memory that it needs.", labels,
+                 vm.memory().working_set_bytes());
   metrics.number("vm_thrashing", "1 while its own demand for pages stalls the guest.", labels,
                  is_thrashing(vm) ? 1 : 0);
   metrics.number("vm_swap_ins_total", "The VM's swap-ins.", labels, vm.swap_ins());
@@ -58,6 +100,20 @@ void add_memory(MetricSet& metrics, const Labels& labels, const pb::MemoryBudget
                  labels, memory.owed_bytes());
   metrics.number("memory_spare_bytes", "What they could do without, within the stall target.",
                  labels, memory.spare_bytes());
+}
+
+void add_unpaged(MetricSet& metrics, std::span<const Qemu> qemus, const pb::ShardStatus& shard) {
+  uint64_t bytes = 0;
+  uint64_t guests = 0;
+  for (const Qemu& qemu : qemus) {
+    const Accounting seen = account_for(qemu, shard);
+    bytes += seen.unpaged_bytes;
+    guests += seen.vm.empty() ? 1 : 0;
+  }
+  metrics.number("memory_unpaged_bytes",
+                 "What the host's QEMUs hold outside paging: unpaged RAM, and their own memory.",
+                 {}, bytes);
+  metrics.number("unpaged_guests", "QEMUs whose RAM is not paged.", {}, guests);
 }
 
 void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& shard) {
@@ -102,23 +158,17 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
     metrics.number("moved_bytes_total", "Bytes written to move stored pages.",
                    with(labels, {"cause", cause}), bytes);
   }
-  for (const auto& [resource, shortage] :
-       {std::pair{"quota", pb::QUOTA}, {"room", pb::ROOM}, {"pool", pb::POOL_ACCESS}}) {
+  for (const auto& [resource, shortage] : kShortages) {
     metrics.number("blocked_vms", "VMs that were just refused, or have waited a second, for this.",
                    with(labels, {"resource", resource}),
                    std::ranges::count(shard.vms(), shortage, &pb::VmStatus::shortage));
   }
-  for (const auto& [limit, throttle] :
-       {std::pair{"swap_rate", pb::SWAP_RATE}, {"write_budget", pb::WRITE_BUDGET}}) {
+  for (const auto& [limit, throttle] : kThrottles) {
     metrics.number("throttled_vms", "VMs whose swap-outs this limit has just delayed.",
                    with(labels, {"limit", limit}),
                    std::ranges::count(shard.vms(), throttle, &pb::VmStatus::throttled_by));
   }
-  for (const auto& [resource, cause] : {std::pair{"memory", pb::MEMORY},
-                                        {"local_nvm", pb::LOCAL_NVM},
-                                        {"free_space", pb::FREE_SPACE},
-                                        {"host_speed", pb::HOST_SPEED},
-                                        {"pool_speed", pb::POOL_SPEED}}) {
+  for (const auto& [resource, cause] : kStallCauses) {
     metrics.number("stalled_vms", "VMs that keep waiting, mostly for lack of this.",
                    with(labels, {"resource", resource}),
                    std::ranges::count(shard.vms(), cause, &pb::VmStatus::stall_cause));
@@ -140,14 +190,19 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
 
 }  // namespace
 
-HealthReport health_report(const pb::HostStatus& host, bool each_vm, MetricSet metrics) {
+Task<HealthReport> health_report(HostControl& control, bool each_vm, MetricSet metrics) {
+  const Result<std::vector<Qemu>> qemus = co_await control.census().take_recent();
+  const pb::HostStatus host = co_await control.status();
   const pb::ShardStatus& shard = host.shard();
-  if (!shard.serving()) return metrics.report("waiting for " + shard.waiting_for());
+  if (!shard.serving()) co_return metrics.report("waiting for " + shard.waiting_for());
   add_shard(metrics, {}, shard);
+  if (qemus) add_unpaged(metrics, *qemus, shard);
   if (each_vm) {
-    for (const pb::VmStatus& vm : shard.vms()) add_vm(metrics, vm);
+    const std::map<uint64_t, Labels> domains = domains_of(shard, control.records());
+    for (const pb::VmStatus& vm : shard.vms())
+      add_vm(metrics, with(domains.at(vm.spec().id()), {"vm", vm.spec().name()}), vm);
   }
-  return metrics.report(shard.disk_fault().empty() ? "" : "its disk " + shard.disk_fault());
+  co_return metrics.report(shard.disk_fault().empty() ? "" : "its disk " + shard.disk_fault());
 }
 
 }  // namespace tierswap

@@ -2,10 +2,12 @@
 #pragma once
 
 #include "daemon/metrics.h"
+#include "host/daemon/host_control.h"
 
 namespace tierswap {
 
-// With `each_vm`, the metrics include series that are labelled with the VMs' names.
-HealthReport health_report(const pb::HostStatus& host, bool each_vm, MetricSet metrics = {});
+// With `each_vm`, the metrics include at most 14 series for each VM. They carry its name, which
+// changes at a migration, and its domain's name and UUID, which do not.
+Task<HealthReport> health_report(HostControl& control, bool each_vm, MetricSet metrics);
 
 }  // namespace tierswap

@@ -19,6 +19,11 @@ namespace fs = std::filesystem;
 
 constexpr size_t kLongestText = 400;
 constexpr uint64_t kStatBlockBytes = 512;
+// A scrape starts no look within the first time of the last one, and waits for one for the second.
+// If that is too short, it takes the look that the scrape before it began.
+constexpr Duration kFreshCensusAge = 1s;
+constexpr Duration kRecentCensusWait = 50ms;
+constexpr Duration kOldestRecentCensus = 150s;
 
 std::string one_line(std::string text) {
   text.resize(std::min(text.size(), kLongestText));
@@ -73,13 +78,14 @@ void measure(const fs::path& process, Qemu& qemu) {
   }
 }
 
-std::optional<Qemu> describe(const fs::path& process, const fs::path& socket_folder) {
+std::optional<Qemu> describe(const fs::path& process,
+                             const std::optional<fs::path>& socket_folder) {
   const auto pid = static_cast<pid_t>(std::strtol(process.filename().c_str(), nullptr, 10));
   const std::string program = fs::path(link_target(process / "exe")).filename();
   if (pid == 0 || !(program.starts_with("qemu-system-") || program.starts_with("qemu-kvm")))
     return std::nullopt;
   const std::vector<std::string> environment = words_in(process / "environ");
-  if (!uses_folder(process, environment, socket_folder)) return std::nullopt;
+  if (socket_folder && !uses_folder(process, environment, *socket_folder)) return std::nullopt;
   std::vector<std::string> words = words_in(process / "cmdline");
   if (words.empty()) return std::nullopt;
   words.front() = launch::qemu_of_this_machine();
@@ -100,7 +106,7 @@ std::optional<Qemu> describe(const fs::path& process, const fs::path& socket_fol
 
 }  // namespace
 
-std::vector<Qemu> find_qemus(const fs::path& proc, const fs::path& socket_folder) {
+std::vector<Qemu> find_qemus(const fs::path& proc, const std::optional<fs::path>& socket_folder) {
   std::vector<Qemu> found;
   for (const fs::path& process : list_folder(proc).value_or(std::vector<fs::path>())) {
     if (std::optional<Qemu> qemu = describe(process, socket_folder)) found.push_back(*qemu);
@@ -125,7 +131,16 @@ Accounting account_for(const Qemu& qemu, const pb::ShardStatus& host) {
 }
 
 Task<Result<std::vector<Qemu>>> QemuCensus::take() {
-  const Time deadline = loop_.now() + tuning::kQemuCensusTimeout;
+  return take_by(loop_.now() + tuning::kQemuCensusTimeout);
+}
+
+Task<Result<std::vector<Qemu>>> QemuCensus::take_recent() {
+  if (found_at_ > loop_.now() - kFreshCensusAge) co_return found_;
+  const Result<std::vector<Qemu>> fresh = co_await take_by(loop_.now() + kRecentCensusWait);
+  co_return fresh || found_at_ < loop_.now() - kOldestRecentCensus ? fresh : found_;
+}
+
+Task<Result<std::vector<Qemu>>> QemuCensus::take_by(Time deadline) {
   for (const uint64_t wanted = looks_begun_ + 1; looks_ended_ < wanted;) {
     if (loop_.now() >= deadline)
       co_return fail(Code::unreachable, "a QEMU's files in /proc do not answer");
@@ -143,6 +158,7 @@ Task<> QemuCensus::look() {
   co_await loop_.offload(
       [found, folder = socket_folder_] { *found = find_qemus("/proc", folder); });
   found_ = std::move(*found);
+  found_at_ = loop_.now();
   ++looks_ended_;
   ended_.notify();
 }

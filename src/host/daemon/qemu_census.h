@@ -1,7 +1,7 @@
 // Finds the QEMUs that run on this host, paged or not, and the memory that each holds. It belongs
 // to the control loop.
 //
-// It keeps nothing, and reads /proc when it is asked. So it also finds guests that began before
+// It reads /proc when it is asked. So it also finds guests that began before
 // tierswap was installed, or while the daemon was down. A QEMU is this host's if it would find the
 // host's socket folder, and only one that the daemon's user may inspect is found.
 #pragma once
@@ -28,9 +28,10 @@ struct Qemu {
   uint64_t memfd_bytes = 0;    // In its own memory back ends, so without.
 };
 
-// It blocks, and may do so for as long as a process hangs in the kernel.
+// It blocks, and may do so for as long as a process hangs in the kernel. Without a socket
+// folder, it finds every QEMU of the machine.
 std::vector<Qemu> find_qemus(const std::filesystem::path& proc,
-                             const std::filesystem::path& socket_folder);
+                             const std::optional<std::filesystem::path>& socket_folder);
 
 struct Accounting {
   std::string vm;  // Of its RAM, while that is paged.
@@ -47,8 +48,12 @@ class QemuCensus {
 
   // It has every QEMU that ran throughout the call. Calls that overlap share one look.
   Task<Result<std::vector<Qemu>>> take();
+  // For the metrics, which anybody may ask for, and which must not wait for a QEMU that hangs. It
+  // may be a second old, or as old as the last scrape while looks are slow.
+  Task<Result<std::vector<Qemu>>> take_recent();
 
  private:
+  Task<Result<std::vector<Qemu>>> take_by(Time deadline);
   Task<> look();
 
   Loop& loop_;
@@ -56,6 +61,7 @@ class QemuCensus {
   uint64_t looks_begun_ = 0;
   uint64_t looks_ended_ = 0;
   std::vector<Qemu> found_;
+  Time found_at_ = Time::min();
   Signal ended_;
   Scope tasks_;
 };

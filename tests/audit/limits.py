@@ -151,8 +151,12 @@ def strangers(rig):
 
 
 def discreet_metrics(rig):
-    """The one port that asks for no certificate names no VM."""
+    """The one port that asks for no certificate names no VM, if it is told not to."""
     populate(rig)
+    with rig.down("host/*") as hosts:
+        for host in hosts:
+            host.configure(vm_metrics=False)
+    rig.heal()
     rig.add_vm("confidential", 0, 1)
     rig.each_page("confidential", "write")
     for node in rig.nodes:

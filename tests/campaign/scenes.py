@@ -448,6 +448,9 @@ def keys(s):
     admitted = [key for key in (None, "config/host1/host", "config/pool0/pool-node", "config/host0/host", "stolen") if answer(api, key) == 200]
     s.expect("P61", admitted == ["config/host0/host", "stolen"], f"a host admits its own key and the scheduler's: {admitted}")
     s.expect("P61", answer(f"https://{s.etcd[0].address}:7420/version", None) != 200, "etcd refuses a caller without a key")
+    s.host.configure(vm_metrics=False)
+    s.restart(s.host)
+    s.settle(30)
     metrics = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{s.host.setting('metrics')}/metrics").read()
     s.expect("P83", vm.name.encode() not in metrics and vm.id.encode() not in metrics, "the metrics name no VM")
     s.command("keys", "revoke", "scheduler", "--force")

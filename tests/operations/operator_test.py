@@ -58,10 +58,9 @@ class Watching(OperatorTest):
     @classmethod
     def setUpClass(cls):
         cls.cluster = cls.enterClassContext(Cluster(hosts=2, etcd_nodes=1))
-        config = cls.cluster.config("host/0")
-        config.write_text(config.read_text().replace("vm_metrics = false", "vm_metrics = true"))
-        cls.cluster.kill("host/0")
-        cls.cluster.restart("host/0")
+        cls.cluster.node("host/1").configure(vm_metrics=False)
+        cls.cluster.kill("host/1")
+        cls.cluster.restart("host/1")
         cls.cluster.wait_healthy()
         fio(cls.cluster.add_vm("busy"), "4M")
 
@@ -73,7 +72,7 @@ class Watching(OperatorTest):
         for name in re.findall(r"tierswap_\w+", ALERTS.read_text()):
             self.assertIn(f"# TYPE {name} ", "".join(pages))
 
-    def test_metrics_name_no_vm_unless_told_to(self):
+    def test_metrics_name_no_vm_if_told_not_to(self):
         self.cluster.add_vm("private", host=1)
         self.assertNotIn("private", fetch(self.cluster.nodes["host/1"]["metrics"], "/metrics")[1])
         self.cluster.command("vm", "rm", "private")
@@ -98,8 +97,9 @@ class Watching(OperatorTest):
         self.assertEqual(value_of('sum(tierswap_vm_stored_bytes{vm="busy", tier!="dram"})'), [4 << 20])
 
         for panel in json.loads((ROOT / "packaging/dashboard.json").read_text())["panels"]:
-            query = re.sub(r"\$__(rate_interval|range)", "5m", panel["targets"][0]["expr"]).replace("$node", ".*")
-            wait_until(lambda: value_of(query), f"data for the panel {panel['title']}")
+            for target in [] if panel["type"] == "row" else panel["targets"]:
+                query = re.sub(r"\$(node|uuid)", ".*", re.sub(r"\$__(rate_interval|range)", "5m", target["expr"])).replace("$domain", "busy")
+                wait_until(lambda: value_of(query), f"data for the panel {panel['title']}")
 
     def test_health_says_what_a_recovering_host_waits_for(self):
         def health(name):

@@ -59,6 +59,9 @@ layer(admin USES api host/config rpc)
 layer(admin/setup USES admin pool/config)
 layer(admin/forecast USES host/mover pool/repair)
 
+# Estimates how far unpaged guests could be overcommitted.
+layer(assess USES attach host/placement)
+
 # The optional supervisor of an etcd member. Only the command line may use it.
 layer(etcd USES daemon)
 schema_library(etcd_schemas etcd)
@@ -68,7 +71,7 @@ layer(etcd/cli USES admin/setup cli etcd)
 # The command line. cli/cluster makes clusters: on many machines (`init`), or on this one (`up`).
 layer(cli USES daemon)
 layer(cli/cluster USES attach etcd/cli host/swap)
-layer(cli/commands PROGRAM tierswap USES admin/forecast attach cli/cluster host/daemon pool/daemon)
+layer(cli/commands PROGRAM tierswap USES admin/forecast assess cli/cluster host/daemon pool/daemon)
 
 # What `tierswap run` loads into QEMU. It shows only its hooks, and no sanitizer can run inside it, so
 # it compiles the few shared sources that it needs for itself.

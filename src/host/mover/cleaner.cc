@@ -57,16 +57,17 @@ Cleaner::Cleaner(Loop& loop, Index& index, IndexWriter& index_writer, const Dram
       stats_(stats),
       random_(loop.random()) {
   scope_.spawn(cleaning_loop());
+  scope_.spawn(reserve_loop());
 }
 
 Task<> Cleaner::cleaning_loop() {
   for (;;) {
-    const LocalLog::Shortage shortage = local_.shortage();
+    const auto [bytes, length] = shortage();
     Time next_attempt = kNever;
-    while (expected_bytes_ < shortage.bytes &&
+    while (expected_bytes_ < bytes &&
            in_progress_ < tuning::kMaxCleaningBytes / local_.extent_bytes()) {
       if (!demoter_.can_demote()) local_.no_progress_timer().note_failure();
-      if (const std::optional<Victim> victim = choose(shortage.length)) {
+      if (const std::optional<Victim> victim = choose(length)) {
         scope_.spawn(clean(*victim));
         continue;
       }
@@ -77,6 +78,31 @@ Task<> Cleaner::cleaning_loop() {
       break;
     }
     co_await local_.filled().wait(next_attempt);
+  }
+}
+
+LocalLog::Shortage Cleaner::shortage() const {
+  const LocalRoom room = demoter_.room();
+  return local_.shortage(is_in_storm(room) ? 0 : storm_reserve_bytes(room));
+}
+
+Task<> Cleaner::reserve_loop() {
+  const auto interval =
+      std::chrono::duration_cast<Duration>(1s * (local_.extent_bytes() / tuning::kLeisurelyRate));
+  for (;;) {
+    while (!lacks_storm_reserve(demoter_.room())) co_await local_.filled().wait();
+    const Time next = loop_.now() + interval;
+    if (!is_in_storm(demoter_.room())) co_await free_an_extent();
+    if (next > loop_.now()) co_await loop_.sleep(next - loop_.now());
+  }
+}
+
+// Gaps must be ready for its records, which would otherwise take another free extent.
+Task<> Cleaner::free_an_extent() {
+  if (shortage().bytes > 0) co_return local_.filled().notify();
+  if (std::optional<Victim> victim = choose(local_.extent_bytes())) {
+    victim->gain = 0;  // None of it is for swap-outs.
+    co_await clean(*victim);
   }
 }
 

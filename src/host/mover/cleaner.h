@@ -5,6 +5,9 @@
 // is little garbage, and opens the gaps between the records that stay. That writes no page. Only if
 // the gaps would be too small, or a whole extent is needed, does it *evacuate* the extent instead,
 // by moving those records elsewhere. A damaged record is never moved or given up.
+//
+// While swap-outs are calm it does not count the storm reserve as room, and it evacuates extents at
+// leisure to refill that; see spare_room.h.
 #pragma once
 
 #include "host/mover/demoter.h"
@@ -27,6 +30,9 @@ class Cleaner {
   struct Sweep;
 
   Task<> cleaning_loop();
+  LocalLog::Shortage shortage() const;
+  Task<> reserve_loop();
+  Task<> free_an_extent();
   std::optional<Victim> choose(uint32_t wanted_length);
   Task<> clean(Victim victim);
   Task<> await_change(ExtentId extent);

@@ -4,7 +4,6 @@
 
 #include "format/segment.h"
 #include "host/mover/extent_scan.h"
-#include "host/mover/spare_room.h"
 #include "host/mover/tuning.h"
 #include "io/gather.h"
 #include "io/yield_budget.h"
@@ -19,11 +18,6 @@ constexpr float kOverdueWarmthShare = 0.1;
 // extent.
 constexpr uint32_t kHandStep = 0x9e3779b9;
 
-LocalRoom room_of(const LocalLog& local) {
-  return {local.capacity_bytes(), local.headroom_bytes(), local.spare_bytes(),
-          local.free_extent_bytes()};
-}
-
 }  // namespace
 
 struct Demoter::Candidate {
@@ -34,7 +28,7 @@ struct Demoter::Candidate {
 
 Demoter::Demoter(Loop& loop, Index& index, LocalLog& local, const PoolRoom& pool_room,
                  BatchUploader& uploader, Refiller& refiller, const Promoter& promoter,
-                 MoverStats& stats)
+                 MoverStats& stats, double peak_storm_rate)
     : loop_(loop),
       index_(index),
       local_(local),
@@ -43,6 +37,7 @@ Demoter::Demoter(Loop& loop, Index& index, LocalLog& local, const PoolRoom& pool
       refiller_(refiller),
       promoter_(promoter),
       stats_(stats),
+      peak_storm_rate_(peak_storm_rate),
       hand_(loop.random()) {
   // A slow call may be making room. Waiting for a permit is no progress if it ends in a refusal.
   local_.no_progress_timer().count_as_progress([this] {
@@ -50,6 +45,11 @@ Demoter::Demoter(Loop& loop, Index& index, LocalLog& local, const PoolRoom& pool
            (uploader_.is_pool_busy() && !was_refused_ && !pool_room_.is_full());
   });
   scope_.spawn(demotion_loop());
+}
+
+LocalRoom Demoter::room() const {
+  return {local_.capacity_bytes(),    local_.headroom_bytes(),   local_.spare_bytes(),
+          local_.free_extent_bytes(), local_.bytes_per_second(), peak_storm_rate_};
 }
 
 // The other nodes keep room for a lost one's segments, garbage included, and that garbage can be
@@ -75,7 +75,7 @@ uint64_t Demoter::room_to_take_back() const {
 }
 
 int64_t Demoter::goal_bytes(double pool_free_share) const {
-  return std::max(wanted_spare_bytes(room_of(local_), pool_free_share),
+  return std::max(wanted_spare_bytes(room(), pool_free_share),
                   burst_reserve_bytes(pool_free_share));
 }
 
@@ -99,12 +99,12 @@ void Demoter::note_failed_move() {
 Task<> Demoter::demotion_loop() {
   for (;;) {
     const double slack = pool_room_.slack();
-    const auto [lacking, behind] = urgent_shortfall(room_of(local_), slack);
+    const auto [lacking, behind] = urgent_shortfall(room(), slack);
     const bool is_hurried = std::exchange(is_hurried_, false);
     const bool is_due =
         is_hurried || std::cmp_greater(lacking + storm_lead_bytes(), leaving_bytes_);
-    const bool is_at_leisure = extents_in_memory_ == 0 &&
-                               bytes_per_second() < tuning::kLeisurelyDemotionRate &&
+    const bool is_at_leisure = extents_in_memory_ == 0 && !is_in_storm(room()) &&
+                               bytes_per_second() < tuning::kLeisurelyRate &&
                                local_.spare_bytes() < goal_bytes(slack);
     local_.set_paced(behind >= tuning::kBehindToDemoteAll && can_demote());
     if ((is_due || is_at_leisure) && can_demote() &&
@@ -121,7 +121,7 @@ Task<> Demoter::demotion_loop() {
       }
       if (is_due && extents_in_memory_ == 0) note_failed_move();
     }
-    const bool is_active = is_due || bytes_per_second() >= tuning::kLeisurelyDemotionRate;
+    const bool is_active = is_due || bytes_per_second() >= tuning::kLeisurelyRate;
     co_await local_.filled().wait_for(is_active ? tuning::kDemoterRetryDelay
                                                 : tuning::kBurstReserveCheckInterval);
   }
@@ -173,7 +173,7 @@ Task<Demoter::Choice> Demoter::choose(double cold_share) {
   YieldBudget yield_budget(loop_);
   const std::vector<LocalLog::Extent>& closed = local_.closed();
   for (size_t i = 0; i < std::min(tuning::kDemoterCandidates, closed.size()); ++i) {
-    if (candidates.size() == tuning::kHastyDemoterCandidates && is_in_storm()) break;
+    if (candidates.size() == tuning::kHastyDemoterCandidates && is_at_full_rate()) break;
     hand_ += kHandStep;
     const LocalLog::Extent& extent =
         closed[closed.size() <= tuning::kDemoterCandidates ? i : hand_ * closed.size() >> 32];
@@ -285,7 +285,7 @@ Task<uint64_t> Demoter::store_in_pool(std::vector<MovedRecord> records, float mi
   const uint64_t wanted = std::min(bytes, batch_bytes() * 5 / 4);
   // A record that stays keeps its extent from being freed without a sweep.
   const bool trims =
-      wanted >= tuning::kMinBlocksToTrim * block && (!is_in_storm() || pool_room_.is_tight());
+      wanted >= tuning::kMinBlocksToTrim * block && (!is_at_full_rate() || pool_room_.is_tight());
   const uint64_t whole_blocks = trims ? wanted - wanted % block : wanted;
   for (; bytes > whole_blocks; records.pop_back())
     bytes -= records.back().bytes.size() + summary_bytes(1);

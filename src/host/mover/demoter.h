@@ -9,15 +9,17 @@
 #include "base/fading_sum.h"
 #include "host/mover/promoter.h"
 #include "host/mover/refiller.h"
-#include "host/mover/tuning.h"
+#include "host/mover/spare_room.h"
 
 namespace tierswap {
 
 class Demoter {
  public:
   Demoter(Loop& loop, Index& index, LocalLog& local, const PoolRoom& pool_room,
-          BatchUploader& uploader, Refiller& refiller, const Promoter& promoter, MoverStats& stats);
+          BatchUploader& uploader, Refiller& refiller, const Promoter& promoter, MoverStats& stats,
+          double peak_storm_rate);
 
+  LocalRoom room() const;
   bool can_demote() const {
     if (uploader_.is_blocked()) return false;
     return pool_room_.takes_uploads() || (pool_room_.is_reachable() && refiller_.has_gaps());
@@ -46,7 +48,7 @@ class Demoter {
   int64_t burst_reserve_bytes(double pool_free_share) const;
   int64_t storm_lead_bytes() const;
   double bytes_per_second() const;
-  bool is_in_storm() const { return bytes_per_second() >= tuning::kRateToDemoteAll; }
+  bool is_at_full_rate() const { return bytes_per_second() >= tuning::kRateToDemoteAll; }
   uint64_t batch_bytes() const;
   Task<Choice> choose(double cold_share);
   Candidate inspect(const LocalLog::Extent& extent);
@@ -62,6 +64,7 @@ class Demoter {
   Refiller& refiller_;
   const Promoter& promoter_;
   MoverStats& stats_;
+  const double peak_storm_rate_;
   uint32_t
       hand_;  // The place of the last candidate among the closed extents, as a fraction of 2^32.
   bool is_hurried_ = false;

@@ -31,6 +31,13 @@ constexpr size_t kRecordsPerSlice = 32;
 constexpr uint32_t kTableSearchSlicePages = 4096;
 // An extent that is full of damaged records is skipped for this long, so that others are tried.
 constexpr Duration kDamagedExtentRetryDelay = 2s;
+// Up to this share of local NVM is kept in free extents for a storm. Kestrel's takes 8%.
+constexpr double kStormReserveShare = 0.1;
+// That reserve leaves this share for gaps. With less, records of mixed sizes must often be moved.
+constexpr double kMinShareInGaps = 0.07;
+// Extents are emptied for the reserve only while more than this share is missing, since its size
+// follows the spare bytes, which are never still.
+constexpr double kStormReserveSlackShare = 0.005;
 
 // ---- The demoter ----
 
@@ -40,12 +47,18 @@ constexpr Duration kDamagedExtentRetryDelay = 2s;
 constexpr double kMinLocalSpareShare = 0.04;
 constexpr double kMaxLocalSpareShare = 0.15;
 constexpr double kRoomyPoolFreeShare = 0.4;
-// A storm may spend free extents down to the first of those shares, and this much. That is a second
-// of Kestrel's storm if nothing compresses, which is time enough to notice a lost pool node.
-constexpr int64_t kMinCushionBytes = 512 * kMiB;
+// The bytes a second of Kestrel's storm, if nothing compresses. Guests count as storming from this
+// share of it, which is well above their steady load of up to 20 MiB.
+constexpr double kPeakStormRate = 512 * kMiB;
+constexpr double kMinStormShare = 1.0 / 16;
+// A storm may spend the spare room down to the least share above, and to what that rate fills in
+// the first time, which is enough to notice a lost pool node. Free extents are left for the second,
+// in which demotion gets up to speed.
+constexpr Duration kCushionTime = 1s;
+constexpr Duration kFreeExtentsTime = 250ms;
 // Room that is not needed at once is made at this many bytes a second, so that its pages can be
 // chosen well. After Kestrel's storm that takes ten minutes, and offers each pool node 0.6 GB/s.
-constexpr double kLeisurelyDemotionRate = 24 * kMiB;
+constexpr double kLeisurelyRate = 24 * kMiB;
 // With less than this share of the pool free, a host that has room takes its pages back.
 constexpr double kTakeBackBelowFreeShare = 0.1;
 // Room is also kept for each memory guest to swap out this part of its memory at once, which is 1

@@ -288,7 +288,7 @@ void Shard::Parts::serve() {
                    stats.mover);
   refiller.emplace(loop, index, index_writer, *writer, *pool, *ledger, *departures);
   demoter.emplace(loop, index, local, pool->room, *batch_uploader, *refiller, *promoter,
-                  stats.mover);
+                  stats.mover, options.peak_storm_rate.value_or(tuning::kPeakStormRate));
   cleaner.emplace(loop, index, index_writer, dram, local, *demoter, stats.mover);
   compactor.emplace(loop, index, pool->room, pool->reader, *ledger, *reclaimer, *writer,
                     *batch_uploader, *refiller, *demoter, limits, stats.mover);

@@ -1,6 +1,7 @@
 // A shard's part of its host's configuration.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/hardware_id.h"
@@ -32,6 +33,9 @@ struct ShardOptions {
   double overbook = 1;  // Quotas may add up to this many times the space that backs them.
   uint64_t promotion_bytes_per_second = 4 * kMiB;
   uint32_t catalog_part_segments = kSegmentsPerCatalogPart;
+  // The bytes a second that room is kept for, if not Kestrel's. It lets a small disk have a
+  // reserve.
+  std::optional<double> peak_storm_rate{};
 };
 
 }  // namespace tierswap

@@ -11,13 +11,16 @@ struct StormingHost : testing::Test {
   static constexpr PageNo kBatchPages = 16;
   static constexpr PageNo kNvmPages = 128 * kMiB / kPageSize;
 
-  StormingHost() { start(); }
+  explicit StormingHost(std::optional<double> peak_rate = {}) {
+    options.peak_storm_rate = peak_rate;
+    start();
+  }
   ~StormingHost() override { computer.kill(); }
 
   void start() {
     vms.clear();
     shard.emplace(
-        computer.machine(), ShardOptions{.cluster = "test", .secret = "secret", .overbook = 4},
+        computer.machine(), options,
         Shard::Callbacks{[this](const VmBackends& opened) { vms.push_back(opened.memory); },
                          [](SwapSpace&) {}});
     ASSERT_TRUE(world.run(shard->start()));
@@ -52,6 +55,7 @@ struct StormingHost : testing::Test {
       store(vm, joined_batch(vm, first));
   }
 
+  ShardOptions options{.cluster = "test", .secret = "secret", .overbook = 4};
   TestPool pool{2, 1 * kGiB};
   sim::World& world = pool.world;
   sim::Computer computer{world, "host/0", kNvmPages* kPageSize};
@@ -125,6 +129,64 @@ TEST_F(StormingHost, KeepsNoRoomForAGuestThatHasHadItsBurst) {
   fill(add_vm("tenant", 384 * kMiB), kNvmPages * 3 / 4);
   world.run_for(5s);
   EXPECT_EQ(shard->status().vms(0).pool_pages(), 0);  // NOLINT(*-optional-access)
+}
+
+// Its storms are scaled to its disk, which is 85% full. They begin at 64 pages a second.
+struct AgingHost : StormingHost {
+  static constexpr PageNo kTenantPages = kNvmPages * 8 / 10;
+  static constexpr PageNo kOverwrittenPages = kNvmPages / 5;  // More than all the spare room.
+
+  AgingHost() : StormingHost(4 * kMiB) {
+    fill(tenant, kTenantPages);
+    world.run_for(10s);
+  }
+
+  void overwrite_scattered_pages(Duration pause) {
+    for (PageNo i = 0; i < kOverwrittenPages && !HasFailure(); ++i) {
+      store(tenant, joined_batch(tenant, i * 7919 % kTenantPages, 1));
+      world.run_for(pause);
+    }
+  }
+  void expect_storm_to_take_free_extents() {
+    constexpr PageNo kPages = kNvmPages / 16;
+    const pb::ShardStatus before = status();
+    PageNo stored_whole = 0;
+    for (PageNo first = 0; first < kPages; first += kBatchPages) {
+      const std::vector<SealedPage> pages = joined_batch(tenant, kTenantPages + first);
+      store(tenant, pages);
+      stored_whole += pages[0].batch->blocks.empty() ? kBatchPages : 0;
+      world.run_for(20ms);
+    }
+    EXPECT_GT(stored_whole, kPages / 2);
+    EXPECT_EQ(status().demoted_bytes(), before.demoted_bytes());
+  }
+  pb::ShardStatus status() { return shard->status(); }  // NOLINT(*-optional-access)
+
+  MemoryBackend& tenant = add_vm("tenant", 128 * kMiB);
+};
+
+TEST_F(AgingHost, KeepsFreeExtentsForAStormThroughCalmWritesWithoutMovingRecords) {
+  overwrite_scattered_pages(50ms);
+  EXPECT_LT(status().cleaned_bytes(), kOverwrittenPages * kPageSize / 50);
+  expect_storm_to_take_free_extents();
+}
+
+TEST_F(AgingHost, RefillsTheFreeExtentsThatAStormHasTurnedIntoGaps) {
+  overwrite_scattered_pages(0ms);
+  world.run_for(20s);
+  expect_storm_to_take_free_extents();
+  for (PageNo page = 0; page < kTenantPages; page += 7) {
+    const auto read = world.run(tenant.space.swap_in(page, Need::read));
+    ASSERT_TRUE(read);
+    ASSERT_EQ(read->contents.bytes, contents_of(page).bytes);
+  }
+}
+
+TEST_F(AgingHost, MakesTheRoomThatAStormHasSpentOnlyAfterIt) {
+  expect_storm_to_take_free_extents();
+  const uint64_t demoted = status().demoted_bytes();
+  world.run_for(10s);
+  EXPECT_GT(status().demoted_bytes(), demoted + 4 * kMiB);
 }
 
 }  // namespace

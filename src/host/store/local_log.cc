@@ -25,6 +25,7 @@ LocalLog::LocalLog(Machine machine, Journal& journal, Index& index, IndexWriter&
       journal_(journal),
       index_(index),
       index_writer_(index_writer),
+      recent_bytes_(tuning::kWriteRateTime),
       random_(machine.loop.random()),
       writers_(machine.loop, [this] { return has_room_for(unplaced_length_); }),
       no_progress_timer_(machine.loop),
@@ -163,8 +164,12 @@ void LocalLog::note_written(uint32_t length) {
   no_progress_timer_.note_progress();
   unannounced_bytes_ += length;
   if (unannounced_bytes_ < headroom_bytes() / tuning::kReviewsPerHeadroom) return;
-  unannounced_bytes_ = 0;
+  recent_bytes_.add(std::exchange(unannounced_bytes_, 0), loop_.now());
   filled_.notify();
+}
+
+double LocalLog::bytes_per_second() const {
+  return static_cast<double>(recent_bytes_.get(loop_.now())) / seconds(tuning::kWriteRateTime);
 }
 
 Task<> LocalLog::reopen(ExtentId id, std::vector<Gap> gaps, std::vector<PageRef> pages) {
@@ -326,9 +331,9 @@ uint64_t LocalLog::headroom_bytes() const {
 // Nothing is short until half of the headroom has gone, so that several extents are opened with one
 // commit. A part of it must fit the largest records, whatever the recent ones were like. Swap-outs
 // are not paced while the cleaner can find room.
-LocalLog::Shortage LocalLog::shortage() const {
+LocalLog::Shortage LocalLog::shortage(uint64_t kept_extent_bytes) const {
   const uint32_t free = journal_.free_extents();
-  const uint64_t in_extents = free_extent_bytes();
+  const uint64_t in_extents = excess(free_extent_bytes(), kept_extent_bytes);
   const auto lack_of = [&](uint32_t length, uint64_t wanted) {
     const uint64_t room = in_extents + gaps_.room_for(length, wanted);
     return Shortage{2 * room < wanted ? wanted - room : 0, length};

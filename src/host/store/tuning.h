@@ -18,6 +18,8 @@ constexpr uint64_t kMaxHeadroomBytes = 16 * kMiB;
 constexpr uint64_t kLargeRecordHeadroomDivisor = 8;
 // The movers look again each time that this part of the headroom has been written.
 constexpr uint64_t kReviewsPerHeadroom = 16;
+// The rate of guests' writes is averaged over this time, so a storm outlasts a pause of the drive.
+constexpr Duration kWriteRateTime = 1s;
 // One extent in this many may be open, up to the maximum. The records that die in an open extent
 // cannot be reclaimed until it is closed.
 constexpr size_t kExtentsPerOpenExtent = 4;

@@ -448,7 +448,10 @@ pb::PageMap Shard::map_of(const std::string& vm,
 
 void Shard::set_memory_cap(uint64_t bytes) { parts_->budget.set_cap(bytes / kPageSize); }
 
-void Shard::set_dram(uint64_t bytes) { parts_->budget.set_dram(bytes / kPageSize); }
+void Shard::set_dram(uint64_t bytes) {
+  parts_->budget.set_dram(bytes / kPageSize);
+  parts_->eviction_window.set_dram(bytes);
+}
 
 void Shard::carry_over_writes(uint64_t spent_bytes, std::function<void(uint64_t)> on_spent) {
   parts_->throttle.carry_over(spent_bytes, std::move(on_spent));

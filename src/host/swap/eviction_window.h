@@ -3,7 +3,8 @@
 // loop may use it.
 //
 // It widens on a drive whose syncs are slow, so that their latency does not limit the rate. It
-// narrows ahead of time as local NVM fills up, since the pool may be far slower.
+// narrows ahead of time as local NVM fills up, since the pool may be far slower. What it widens by
+// must fit the share of the host's memory that the MemoryBudget keeps from entitlements.
 //
 // A guest may have as many in flight as the window has room left for, which is the dynamic
 // threshold of a switch's shared buffer. So busy guests end up with equal shares, and one more
@@ -11,8 +12,10 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 
+#include "format/record.h"
 #include "host/swap/tuning.h"
 
 namespace tierswap {
@@ -29,6 +32,12 @@ class EvictionWindow {
   EvictionWindow(std::function<DriveTimes()> times, std::function<int64_t()> room)
       : times_(std::move(times)), room_(std::move(room)) {}
 
+  // Zero stands for no limit. A snapshot is a record, and its page's contents for the DRAM tier.
+  void set_dram(uint64_t bytes) {
+    const uint64_t pages =
+        bytes / tuning::kCgroupBytesPerReservedByte / (kMaxRecordBytes + kPageSize);
+    affordable_pages_ = bytes == 0 ? INFINITY : static_cast<double>(pages);
+  }
   void on_begun(uint32_t pages) { in_flight_ += pages; }
   void on_ended(uint32_t pages) { in_flight_ -= pages; }
 
@@ -47,11 +56,12 @@ class EvictionWindow {
     const auto [commit, sync] = times_();
     const Duration for_data = std::max(commit - 2 * sync, Duration());
     return std::clamp(tuning::kPeakEvictionRate * seconds(4 * sync - for_data), 0.0,
-                      tuning::kMaxEvictionPagesForSyncs);
+                      std::min(tuning::kMaxEvictionPagesForSyncs, affordable_pages_));
   }
 
   std::function<DriveTimes()> times_;
   std::function<int64_t()> room_;
+  double affordable_pages_ = INFINITY;
   uint32_t in_flight_ = 0;
 };
 

@@ -27,5 +27,14 @@ TEST(EvictionWindow, WidensForSlowSyncsButNotForSlowWrites) {
   EXPECT_EQ(share_at({.commit = 200ms, .sync = 15ms}), 4096);
 }
 
+TEST(EvictionWindow, WidensOnlyAsFarAsASmallHostHasMemoryForIt) {
+  EvictionWindow window([] { return EvictionWindow::DriveTimes{.commit = 35ms, .sync = 15ms}; },
+                        [] { return 1'000'000; });
+  window.set_dram(1 * kGiB);
+  EXPECT_NEAR(window.share(), 4096 + 2048, 16);  // 16 MiB, at 8 KiB a page.
+  window.set_dram(8 * kGiB);
+  EXPECT_EQ(window.share(), 16384);
+}
+
 }  // namespace
 }  // namespace tierswap

@@ -59,7 +59,7 @@ Task<> AccessTracker::scan(PageRange pages) {
     co_await workers_.offload([&] { memory_.split(range); });
   }
   frames_.huge_ranges().on_split(pages.first);
-  const BlockUse use = frames_.resident_set().on_scanned(pages, touched);
+  const BlockUse use = frames_.on_scanned(pages, touched);
   bool is_marked = false;
   if (memory_.has_accessed_bits() && use == BlockUse::in_use && !is_huge)
     co_await workers_.offload([&] { is_marked = memory_.mark_idle(pages, touched); });

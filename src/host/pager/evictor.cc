@@ -80,8 +80,9 @@ Task<> Evictor::evict(std::vector<PageNo> pages, bool is_arriving) {
   for (const PageNo page : pages) {
     // A page that has come back once is likely to again, and LZ4 is several times quicker to
     // unpack.
-    victims.push_back(
-        {page, frames_.origin(page), frames_.has_origin(page) ? Effort::quick : Effort::thorough});
+    victims.push_back({page, frames_.origin(page),
+                       frames_.has_origin(page) ? Effort::quick : Effort::thorough,
+                       frames_.is_newly_prepaged(page)});
   }
   // A guest could touch every victim in time, so sparing is bounded by the evictions that succeed.
   // The pages of one that is arriving have only been touched by its hypervisor.
@@ -91,7 +92,7 @@ Task<> Evictor::evict(std::vector<PageNo> pages, bool is_arriving) {
   std::vector<SealedPage> changed;
   ++batches_on_workers_;
   co_await workers_.offload([&] {
-    changed = take_snapshots(victims, untouched(pages, max_spared), salt);
+    changed = take_snapshots(victims, untouched(pages, victims, max_spared), salt);
     check_local_copies(victims);
   });
   --batches_on_workers_;
@@ -173,14 +174,15 @@ void Evictor::count_pinned(const Victim& victim) {
 }
 
 // Passing over the pages that are in use also spares the guest's cores a TLB shootdown for each.
-std::vector<PageNo> Evictor::untouched(std::span<const PageNo> pages, uint32_t max_spared) const {
+std::vector<PageNo> Evictor::untouched(std::span<const PageNo> pages,
+                                       std::span<const Victim> victims, uint32_t max_spared) const {
   if (max_spared == 0) return {pages.begin(), pages.end()};
   std::vector<PageNo> idle;
   idle.reserve(pages.size());
-  for (const PageRange run : runs_of(pages)) {
+  for (auto victim = victims.begin(); const PageRange run : runs_of(pages)) {
     const std::vector<bool> touched = memory_.touched(run);
-    for (uint32_t i = 0; i < run.count; ++i) {
-      if (touched[i] && max_spared > 0) {
+    for (uint32_t i = 0; i < run.count; ++i, ++victim) {
+      if (touched[i] && !victim->is_newly_prepaged && max_spared > 0) {
         --max_spared;
       } else {
         idle.push_back(run.first + i);

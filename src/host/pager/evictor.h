@@ -49,6 +49,7 @@ class Evictor {
     PageNo page;
     Origin origin;
     Effort effort;
+    bool is_newly_prepaged;  // It seems touched whether or not it has been used.
     // The rest is its snapshot. A touched page has been used since it was last scanned, and stays.
     Outcome outcome = Outcome::touched;
     bool has_good_copy = false;  // Of an unchanged page: its stored copy has just read as it is.
@@ -67,7 +68,8 @@ class Evictor {
 
   Task<> choose_loop();
   Task<> evict(std::vector<PageNo> pages, bool is_arriving);
-  std::vector<PageNo> untouched(std::span<const PageNo> pages, uint32_t max_spared) const;
+  std::vector<PageNo> untouched(std::span<const PageNo> pages, std::span<const Victim> victims,
+                                uint32_t max_spared) const;
   // These two return the changed pages, in their order.
   std::vector<SealedPage> take_snapshots(std::span<Victim> victims, std::span<const PageNo> idle,
                                          uint32_t salt) const;

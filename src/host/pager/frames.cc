@@ -147,10 +147,22 @@ void Frames::keep_streamed(PageNo page) {
 }
 
 void Frames::make_resident(PageNo page, Need need) {
-  state(page) == PageState::outgoing ? resident_->restore(page) : resident_->insert(page, need);
+  prepaged_.erase(page);
+  if (state(page) == PageState::outgoing) {
+    resident_->restore(page);
+  } else if (need == Need::prefetch && refaults_.was_prepaged(page)) {
+    prepaged_.insert(page);
+  } else {
+    resident_->insert(page, need);
+  }
   states_[page].store(PageState::resident, std::memory_order_release);
   huge_ranges_.on_resident(page);
   if (has_origin(page)) cache_.note_resident(page, need);
+}
+
+BlockUse Frames::on_scanned(PageRange pages, const std::vector<bool>& touched) {
+  for (const PageNo used : prepaged_.on_scanned(pages, touched)) resident_->restore(used);
+  return resident_->on_scanned(pages, touched);
 }
 
 void Frames::note_cold(PageNo page) {
@@ -166,8 +178,10 @@ std::optional<PageNo> Frames::next_victim() {
     is_in_cold_[page] = false;
     if (state(page) != PageState::resident) continue;
     resident_->erase(page);
+    prepaged_.erase(page);
     return page;
   }
+  if (const std::optional<PageNo> unused = prepaged_.evict()) return unused;
   return resident_->evict();
 }
 
@@ -188,6 +202,7 @@ std::vector<PageNo> Frames::choose_victims(uint32_t count) {
     if (last_resort && victims.size() < count && has_origin(page) && !is_busy(page)) {
       victims.push_back(page);
     } else {
+      prepaged_.erase(page);
       resident_->restore(page);
     }
   }
@@ -218,6 +233,7 @@ void Frames::begin_leaving(PageNo page, Version saved) {
   ensure(!is_collapsing(page), "a collapse meets no hole");
   if (state(page) == PageState::resident) {
     resident_->erase(page);
+    prepaged_.erase(page);
     huge_ranges_.on_not_resident(page);
   }
   huge_ranges_.on_split(page);

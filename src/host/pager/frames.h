@@ -30,6 +30,7 @@
 #include "base/zeroed_array.h"
 #include "host/pager/huge_ranges.h"
 #include "host/pager/origins.h"
+#include "host/placement/prepaged_pages.h"
 #include "host/placement/refault_meter.h"
 #include "host/swap/backend.h"
 #include "io/guest_memory.h"
@@ -115,6 +116,10 @@ class Frames {
   uint32_t expected_hot() const { return expected_hot_; }
   bool is_shedding_cold() const { return window_ > 0 && !cold_.empty(); }
 
+  BlockUse on_scanned(PageRange pages, const std::vector<bool>& touched);
+  // Such a page seems touched whether or not it has been used.
+  bool is_newly_prepaged(PageNo page) const { return prepaged_.is_new(page); }
+
   // Up to `count` resident pages, in page order, now outgoing and claimed.
   std::vector<PageNo> choose_victims(uint32_t count);
   // Both cancel an eviction, so that the page is resident again. The first is for a page that has
@@ -162,6 +167,7 @@ class Frames {
   Origins origins_;
   std::vector<bool> claimed_;
   std::unique_ptr<ResidentSet> resident_;
+  PrepagedPages prepaged_{pages_};  // Those are resident, but not in that set.
   RefaultMeter refaults_{pages_};
   HugeRanges huge_ranges_{pages_, memory_.pages_per_huge_page().value_or(0)};
   PageRange collapsing_;

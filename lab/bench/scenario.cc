@@ -120,6 +120,8 @@ class Reader {
     double start = 0;
     double stagger = 0;
     double turn = 0;
+    double enter_after = 0;
+    double enter_before = 0;
     double backup_period = 0;
     double backup_length = 0;
     const Settings settings{
@@ -139,6 +141,8 @@ class Reader {
         {"loop", &group.loop},
         {"warm", &group.warm},
         {"warm_by_recency", &group.warm_by_recency},
+        {"enter_after_s", &enter_after},
+        {"enter_before_s", &enter_before},
         {"scatter_seed", &group.scatter_seed},
         {"backup_every_s", &backup_period},
         {"backup_for_s", &backup_length},
@@ -149,6 +153,8 @@ class Reader {
     group.start = from_seconds(start);
     group.stagger = from_seconds(stagger);
     group.turn = from_seconds(turn);
+    group.enter_after = from_seconds(enter_after);
+    if (table.contains("enter_before_s")) group.enter_before = from_seconds(enter_before);
     group.backup_period = from_seconds(backup_period);
     group.backup_length = from_seconds(backup_length);
     const Result<> timely = check(
@@ -157,6 +163,9 @@ class Reader {
          {turn == 0 ||
               (is_time(turn) && turn >= 0.001 && group.speed > 0 && is_speed(group.busy_speed)),
           "turn_s must be at least 0.001, and needs a speed and a busy_speed above 0"},
+         {is_time(enter_after) && is_time(enter_before) &&
+              group.enter_after <= group.enter_before.value_or(group.enter_after),
+          "enter_after_s must be from 0 to enter_before_s"},
          {backup_period == 0 || (is_time(backup_period) && backup_period >= 1 && group.speed > 0),
           "backup_every_s must be at least 1, and needs a speed above 0"},
          {is_time(backup_length) && backup_length <= backup_period,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "admin/setup/plan.h"
@@ -26,7 +27,7 @@ struct GuestGroup {
   // For so long, each of a host's guests in turn runs at `busy_speed`. It may be zero.
   Duration turn{};
   double busy_speed = 0;
-  // The next five are off so that a guest replays its trace as it was recorded. They change the
+  // The next options are off so that a guest replays its trace as it was recorded. They change the
   // workload, and gain the product nothing.
   //
   // Turn this on to run for longer than the trace. It flatters prefetching: on `servers`, a gain of
@@ -38,6 +39,10 @@ struct GuestGroup {
   // Starts an LRU as if it had always run. It is off so that older scenarios are unchanged, and its
   // effect was not measured (journal/235). Turn it on with `warm` in a new scenario.
   bool warm_by_recency = false;
+  // A warm guest enters its trace between these two, in trace time. Set them to leave it a past to
+  // be warmed from, and enough of the trace to last without a loop.
+  Duration enter_after{};
+  std::optional<Duration> enter_before;
   // Renumbers the pages at random, unless it is zero. Set it for the worst case of prefetching by
   // address, which then fetches nothing (journal/235 and 271).
   uint64_t scatter_seed = 0;

@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <set>
 
+#include "bench/workload.h"
 #include "io/linux/scratch_folder.h"
 
 namespace tierswap {
@@ -84,6 +86,22 @@ TEST_F(Scenarios, RefuseOldDataThatCannotBeWrittenInTheWarmUp) {
   EXPECT_THAT(error_with("resident", "old_data = \"9MiB\"\nresident"), HasSubstr("old_data must"));
   EXPECT_THAT(error_with("resident", "old_data = \"1MiB\"\nstart_s = 1\nresident"),
               HasSubstr("must start within warmup_s"));
+}
+
+TEST_F(Scenarios, LetWarmGuestsEnterOnlyAPartOfTheirTrace) {
+  std::ofstream(folder / "t.csv") << "time_us,op,page\n0,R,0\n100000000,R,1\n";
+  const auto scenario = load_with(
+      "resident", "per_host = 20\nwarm = true\nenter_after_s = 10\nenter_before_s = 30\nresident");
+  ASSERT_TRUE(scenario) << scenario.error().message;
+  const auto workload = Workload::load(*scenario);
+  ASSERT_TRUE(workload) << workload.error().message;
+  std::set<Duration> entries;
+  for (const auto& guest : workload->guests()) entries.insert(guest.replay.enter_at);
+  ASSERT_EQ(entries.size(), 40);
+  EXPECT_GE(*entries.begin(), 10s);
+  EXPECT_LE(*entries.rbegin(), 30s);
+  EXPECT_THAT(error_with("resident", "enter_after_s = 2\nenter_before_s = 1\nresident"),
+              HasSubstr("enter_after_s must"));
 }
 
 TEST_F(Scenarios, SayWhereAndWhatIsWrong) {

@@ -13,6 +13,9 @@ namespace {
 Replay draw_replay(const GuestGroup& group, uint32_t place, const Trace& trace,
                    std::mt19937_64& random) {
   const auto within = [&](Duration span) { return Duration(random() % (span.count() + 1)); };
+  const Duration last_entry =
+      group.warm ? std::min(group.enter_before.value_or(Duration::max()), trace.length()) : 0s;
+  const Duration first_entry = std::min(group.enter_after, last_entry);
   return {.trace = &trace,
           .pages = static_cast<uint32_t>(group.memory / kPageSize),
           .old_pages = static_cast<uint32_t>(group.old_data / kPageSize),
@@ -22,7 +25,7 @@ Replay draw_replay(const GuestGroup& group, uint32_t place, const Trace& trace,
           .loop = group.loop,
           .warm = group.warm,
           .warm_by_recency = group.warm_by_recency,
-          .enter_at = within(group.warm ? trace.length() : 0s)};
+          .enter_at = first_entry + within(last_entry - first_entry)};
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ double Replay::speed_at(Duration scenario_time) const {
 
 std::vector<PageNo> Replay::warming_order() const {
   if (!warm) return shuffled_pages({pages - old_pages, old_pages}, old_pages);
-  if (warm_by_recency) return pages_by_recency(*trace, pages, enter_at);
+  if (warm_by_recency) return pages_by_recency(*trace, pages, enter_at, loop);
   std::vector<PageNo> order(pages);
   std::iota(order.begin(), order.end(), 0);
   return order;

@@ -50,11 +50,11 @@ Trace with_backups(const Trace& trace, Duration period, Duration length) {
   return merged;
 }
 
-std::vector<PageNo> pages_by_recency(const Trace& trace, uint32_t pages, Duration at) {
+std::vector<PageNo> pages_by_recency(const Trace& trace, uint32_t pages, Duration at, bool loops) {
   const std::vector<Access>& all = trace.accesses;
   const size_t entry = std::ranges::lower_bound(all, at, {}, &Access::time) - all.begin();
   std::vector<size_t> last_use(pages);
-  for (size_t step = 0; step < all.size(); ++step) {
+  for (size_t step = loops ? 0 : all.size() - entry; step < all.size(); ++step) {
     last_use[all[(entry + step) % all.size()].page] = step + 1;
   }
   std::vector<PageNo> order = pages_by_number(pages);

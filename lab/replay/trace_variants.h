@@ -15,8 +15,10 @@ Trace scattered(Trace trace, uint32_t pages, uint64_t seed);
 // even rate for `length`. Both are in trace time, and `length` is at most `period`.
 Trace with_backups(const Trace& trace, Duration period, Duration length);
 
-// Returns a guest's `pages`, the least recently used first, as they would be at the trace time `at`
-// if the trace had been looping for ever. Those that it never uses come first, by number.
-std::vector<PageNo> pages_by_recency(const Trace& trace, uint32_t pages, Duration at);
+// Returns a guest's `pages`, the least recently used first, as they would be at the trace time
+// `at`. A trace that `loops` has done so for ever. The pages that it has not used come first, by
+// number.
+std::vector<PageNo> pages_by_recency(const Trace& trace, uint32_t pages, Duration at,
+                                     bool loops = true);
 
 }  // namespace tierswap

@@ -36,5 +36,10 @@ TEST(TraceVariants, RecencyWrapsAroundTheEndOfTheTrace) {
   EXPECT_THAT(pages_by_recency(trace, 6, 2us), ElementsAre(2, 5, 0, 4, 3, 1));
 }
 
+TEST(TraceVariants, RecencyKnowsOnlyThePastOfATraceThatDoesNotLoop) {
+  const Trace trace = trace_with("0,R,3\n1,R,1\n2,R,0\n3,R,3\n4,R,4\n");
+  EXPECT_THAT(pages_by_recency(trace, 6, 2us, false), ElementsAre(0, 2, 4, 5, 3, 1));
+}
+
 }  // namespace
 }  // namespace tierswap

@@ -35,7 +35,18 @@ An emulated guest leaves no flag. But only the sample is unreferenced, so the su
 
 - **We took KVM to map one page for each fault.** Without its TDP MMU it maps the neighbours too: every 16th page looked like half of them. On such a machine the command now gives no figure.
 - **We first meant to clear the marks and then split.** But KVM marks a page as it drops an accessed mapping (`kvm_set_pfn_accessed`), and all 512 parts would inherit that. So the marks are cleared after the split. What the guest touches in those microseconds is missed.
-- **khugepaged matters.** It rejoins eight ranges every 10 s, which would look like 400 touches a second, or 3% of stall (paper). A reading after that is replaced by the one before, and a window ends once a quarter of the sample is gone. That cut short 4 of 17 windows of five minutes, in guests of 64 to 165 MiB (processes). With 30 guests of 16 GiB, one pass takes it three days (paper).
+- **We expected khugepaged to reach a large guest's sample only slowly.** It rejoins eight ranges every 10 s, which would look like 400 touches a second, or 5% of stall (paper). On 7.3 it took a quarter of the sample of a guest of 8 GiB within two minutes. Under KVM, each page's touch is therefore remembered, and a rejoined range is split again. For an emulated guest only the sum is known. So the reading after a rejoining is replaced by the one before, and the window ends once a quarter is gone. That cut short 8 of 34 windows of five minutes (processes).
+
+## The sample and its cost
+
+A recorded VM was replayed in 344 MiB, all of which was sampled, and 24 times side by side in 8 GiB, of which a 16th was (processes, one run).
+
+| Touched, in % of the RAM, after | 1 s | 4 s | 8 s | 15 s | 30 s | 60 s |
+|---|---|---|---|---|---|---|
+| 344 MiB | 4 | 22 | 28 | 37 | 59 | 62 |
+| 8 GiB | 5 | 20 | 28 | 36 | 46 | 56 |
+
+The large one has 24 times the work, and may have lagged on the busy machine; we did not separate that from the sample's error. Watching it for two minutes took 2 s of a core. Both had all of their huge pages back afterwards.
 
 ## What it leaves out
 

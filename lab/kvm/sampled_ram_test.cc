@@ -3,6 +3,7 @@
 #include "assess/sampled_ram.h"
 
 #include <gtest/gtest.h>
+#include <linux/mman.h>
 #include <sys/mman.h>
 
 #include <cstring>
@@ -87,6 +88,23 @@ TEST_P(SampledRamTest, SeesEachSmallPageThatIsTouchedInEachWindow) {
     touch_every(1);
     EXPECT_NEAR(idle_share(), 0, 0.02);
   }
+}
+
+TEST_P(SampledRamTest, GoesOnUnderKvmOrSaysSoWhenTheSampleIsRejoined) {
+  const Result<SampledRam::Reading> first = sample_->begin();
+  if (failed_with(first, Code::io)) GTEST_SKIP() << first.error().message;
+  touch_every(16);
+  EXPECT_NEAR(idle_share(), 15.0 / 16, 0.02);
+  if (::madvise(ram_.data(), ram_.size(), MADV_COLLAPSE) != 0)
+    GTEST_SKIP() << "no huge pages are free";
+  touch_every(64);
+  if (!GetParam().has_kvm) {
+    EXPECT_EQ(sample_->read().value().rejoined, first.value().sampled);
+    return;
+  }
+  EXPECT_NEAR(idle_share(), 15.0 / 16, 0.02);
+  touch_every(2);
+  EXPECT_NEAR(idle_share(), 0.5, 0.02);
 }
 
 INSTANTIATE_TEST_SUITE_P(, SampledRamTest,

@@ -171,6 +171,21 @@ bool SampledRam::split(uint64_t address) const {
   return false;
 }
 
+// The split itself may mark every part, so they are called cold after it. What the guest touches in
+// those few microseconds stays mapped in KVM, and is missed.
+bool SampledRam::make_idle(uint64_t address) const {
+  return split(address) && advise(address, kHugePageSize, MADV_COLD);
+}
+
+// The flags of a page that has just been rejoined say nothing of its parts.
+void SampledRam::note_touches(Range& range, const std::vector<uint64_t>& entries) const {
+  const std::vector<uint64_t> flags = flags_of(entries);
+  for (size_t page = 0; page < flags.size(); ++page) {
+    if ((flags[page] & kUsedFlags) != 0 && (flags[page] >> KPF_THP & 1) == 0)
+      range.touched.set(page);
+  }
+}
+
 // One at random from each of equal parts, since neighbours tend to be alike.
 std::vector<uint64_t> SampledRam::choose(const std::vector<uint64_t>& ranges) {
   const size_t count = std::min(ranges.size(), kSampledRanges);
@@ -213,27 +228,24 @@ Result<SampledRam::Reading> SampledRam::begin() {
   }
   if (ram = read_mappings(); !ram) return fail(ram);
   unreferenced_elsewhere_ = less(ram->resident, ram->referenced);
-  // The split itself may mark every part, so they are called cold after it. What the guest touches
-  // in those few microseconds stays mapped in KVM, and is missed.
-  std::erase_if(sample_, [this](Range range) {
-    return !split(range.address) || !advise(range.address, kHugePageSize, MADV_COLD);
-  });
+  std::erase_if(sample_, [this](const Range& range) { return !make_idle(range.address); });
   if (sample_.size() < chosen.size() - chosen.size() / 4) return fail(refusal);
   const uint64_t sampled = sample_.size() * kPagesPerHugePage;
   return Reading{sampled, sampled, 0, represented_, ram->resident, ram->swapped};
 }
 
-Result<SampledRam::Reading> SampledRam::read() const {
+Result<SampledRam::Reading> SampledRam::read() {
   Reading reading{.sampled = sample_.size() * kPagesPerHugePage, .represented = represented_};
   uint64_t frameless = 0;
   uint64_t unflagged = 0;
-  for (const Range& range : sample_) {
-    if (is_huge(range.address)) continue;
+  for (Range& range : sample_) {
+    // Where each page's touch is remembered, a range that khugepaged has rejoined can go on. Only
+    // its touches since the last reading are lost.
+    if (is_huge(range.address) && !(has_kvm_ && make_idle(range.address))) continue;
     const std::vector<uint64_t> entries = page_table(range.address);
     frameless += std::ranges::count_if(entries, std::not_fn(is_own));
-    if (!has_kvm_) continue;
-    unflagged += std::ranges::count_if(flags_of(entries),
-                                       [](uint64_t flags) { return (flags & kUsedFlags) == 0; });
+    if (has_kvm_) note_touches(range, entries);
+    unflagged += kPagesPerHugePage - range.touched.count();
   }
   const Result<Mappings> ram = read_mappings();
   if (!ram) return fail(ram);

@@ -11,10 +11,12 @@
 
 #include <sys/types.h>
 
+#include <bitset>
 #include <memory>
 #include <random>
 #include <vector>
 
+#include "attach/memfd.h"
 #include "io/linux/fd.h"
 
 namespace tierswap {
@@ -38,7 +40,7 @@ class SampledRam {
 
   // Takes a new sample. The reading is of that moment, so all of it is idle.
   Result<Reading> begin();
-  Result<Reading> read() const;
+  Result<Reading> read();
   // Gives the sample the size of page that it had.
   void restore();
 
@@ -46,6 +48,7 @@ class SampledRam {
   struct Range {
     uint64_t address;
     bool was_huge;
+    std::bitset<kPagesPerHugePage> touched{};  // Known only under KVM.
   };
   // The mappings that hold RAM, and their sums in pages.
   struct Mappings {
@@ -63,6 +66,8 @@ class SampledRam {
   bool is_huge(uint64_t address) const;
   bool advise(uint64_t address, uint64_t bytes, int advice) const;
   bool split(uint64_t address) const;
+  bool make_idle(uint64_t address) const;
+  void note_touches(Range& range, const std::vector<uint64_t>& entries) const;
   std::vector<uint64_t> choose(const std::vector<uint64_t>& ranges);
 
   Fd process_;

@@ -10,7 +10,7 @@ namespace {
 
 // What each miss of an LRU costs a guest besides the read, with the minor faults of its scans. It
 // is fitted to the recorded programs of `servers`: see journal/3081.
-constexpr Duration kStallPerMiss = 70us;
+constexpr Duration kStallPerMiss = 110us;
 // A guest keeps some of its frames vacant, and a sample may err by a few percent.
 constexpr double kUsableShareOfFrames = 0.97;
 constexpr int kBisections = 20;

@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "attach/preload/qemu_error.h"
+
 namespace qemu {
 
 // The start of any value of the monitor's protocol.
@@ -31,8 +33,6 @@ extern "C" {
 [[gnu::weak]] Value* qlist_pop(Value* list);
 [[gnu::weak]] void qlist_append_obj(Value* list, Value* element);
 [[gnu::weak]] void error_prepend(void** error, const char* format, ...);
-[[gnu::weak]] void error_setg_internal(void** error, const char* file, int line,
-                                       const char* function, const char* format, ...);
 }
 #pragma GCC visibility pop
 
@@ -79,9 +79,9 @@ void set_capabilities(Value* arguments, Value** answer, void** error) {
 }
 
 void refuse_switch(Value* /*arguments*/, Value** /*answer*/, void** error) {
-  error_setg_internal(error, __FILE__, __LINE__, "",
-                      "tierswap: a paged guest cannot switch to post-copy. It runs on, and its "
-                      "migration continues as a pre-copy");
+  set_qemu_error(error,
+                 "tierswap: a paged guest cannot switch to post-copy. It runs on, and its "
+                 "migration continues as a pre-copy");
 }
 
 }  // namespace

@@ -5,6 +5,8 @@
 #include <memory>
 #include <utility>
 
+#include "attach/preload/qemu_error.h"
+
 namespace qemu {
 
 struct Object;
@@ -35,8 +37,6 @@ extern "C" {
 [[gnu::weak]] MemoryRegion* host_memory_backend_get_memory(Object*);
 [[gnu::weak]] uintptr_t memory_region_get_ram_addr(MemoryRegion*);
 [[gnu::weak]] void* memory_region_get_ram_ptr(MemoryRegion*);
-[[gnu::weak]] void error_setg_internal(void** error, const char* file, int line,
-                                       const char* function, const char* format, ...);
 }
 #pragma GCC visibility pop
 
@@ -76,7 +76,7 @@ void set_memdev(Object* device, void* visitor, const char* name, void* opaque, v
   const auto back_end = describe(object_property_get_link(device, name, nullptr));
   if (!back_end) return;
   if (const Result<> fits = device_check(object_get_typename(device), *back_end); !fits)
-    error_setg_internal(error, __FILE__, __LINE__, "", "%s", fits.error().message.c_str());
+    set_qemu_error(error, fits.error().message);
 }
 
 }  // namespace

@@ -269,19 +269,22 @@ void Streamer::read_locally(std::span<PageCopy> copies) const {
   reader_.read_here(copies, [] {});
 }
 
-// One piece at a time, or other guests' faults would queue behind thousands of reads.
+// No more at a time than one piece can need, or other guests' faults would queue behind thousands
+// of reads. Most pieces have only a few, and would each wait a round trip if they took turns.
 Task<> Streamer::read_from_pool(const Piece& piece, std::span<PageCopy> copies) {
-  while (is_reading_pool_) co_await changed_.wait();
-  if (piece.must_leave()) co_return;
-  is_reading_pool_ = true;
   auto in_pool =
       copies | std::views::filter([](const PageCopy& copy) { return copy.tier == Tier::pool; });
+  const int64_t count = std::ranges::distance(in_pool);
+  while (pool_reads_ > 0 && pool_reads_ + count > tuning::kMaxStreamPieceReads)
+    co_await changed_.wait();
+  if (piece.must_leave()) co_return;
+  pool_reads_ += count;
   std::vector<Task<std::optional<PackedPage>>> reads;
   for (const PageCopy& copy : in_pool)
     reads.push_back(cache_.check_pool_copy(copy.page, copy.version));
   std::vector<std::optional<PackedPage>> contents = co_await gather(std::move(reads));
   for (auto next = contents.begin(); PageCopy & copy : in_pool) copy.contents = std::move(*next++);
-  is_reading_pool_ = false;
+  pool_reads_ -= count;
   changed_.notify();
 }
 

@@ -7,6 +7,8 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <atomic>
+
 #include "attach/daemon_link.h"
 #include "attach/tell_user.h"
 #include "attach/userfaultfd.h"
@@ -68,6 +70,7 @@ struct PagedMemory::Parts {
   SharedFile memory;
   Fd pager_state;
   Fd versions;
+  std::atomic<bool> is_released = false;
   std::unique_ptr<DaemonLink> link;
 
   // The mapping must go before the userfaultfd, without which its holes would read as zeros. The
@@ -119,7 +122,11 @@ Result<std::unique_ptr<PagedMemory>> PagedMemory::attach(Options options) {
                 .resident_limit = static_cast<uint32_t>(limit)},
       .descriptors = parts->descriptors(),
       .on_stop = options.on_stop ? std::move(options.on_stop) : print_and_exit,
-      .on_release = [&faults = parts->faults] { faults.reset(); },
+      .on_release =
+          [&own = *parts] {
+            own.is_released = true;
+            own.faults.reset();
+          },
       .waits_for_daemon = options.waits_for_daemon,
   });
   if (!link) return fail(link);
@@ -138,6 +145,22 @@ void PagedMemory::free(PageRange pages) {
   ::fallocate(parts_->memory.fd.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
               static_cast<off_t>(pages.first * kPageSize),
               static_cast<off_t>(pages.count * kPageSize));
+}
+
+void PagedMemory::check_binding() const {
+  std::ignore = parts_->link->free({static_cast<PageNo>(bytes_.size() / kPageSize), 0});
+}
+
+uint64_t PagedMemory::next_present_byte(uint64_t offset) const {
+  const off_t found = ::lseek(parts_->memory.fd.get(), static_cast<off_t>(offset), SEEK_DATA);
+  if (found >= 0) return found;
+  return errno == ENXIO ? bytes_.size() : offset;
+}
+
+bool PagedMemory::is_released() const { return parts_->is_released; }
+
+Result<Mapping> PagedMemory::map_notes() const {
+  return Mapping::of(parts_->pager_state, attach::pager_state_bytes(bytes_.size() / kPageSize));
 }
 
 Result<Mapping> PagedMemory::map_fault_stamps() const {

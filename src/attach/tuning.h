@@ -29,4 +29,8 @@ constexpr size_t kMaxBounceBufferBytes = kMiB;
 // own pool, for aio=threads, has as many threads.
 constexpr size_t kMaxTransferThreads = 64;
 
+// A migration waits this long for its target's first answer, and then sends every page. A target
+// that cannot answer cannot take pages either.
+constexpr int kPongTimeoutMs = 20'000;
+
 }  // namespace tierswap::tuning

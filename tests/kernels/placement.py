@@ -10,10 +10,11 @@ import re
 import unittest
 from pathlib import Path
 
-from tests.harness.bare_guests import MIB
+from tests.harness.bare_guests import MIB, Domain
 from tests.harness.cluster import Cluster
+from tests.harness.idle_qemu import QEMU
 from tests.harness.memory_guest import PAGE, MemoryGuest, libc, map_aligned, sealed_memfd
-from tests.harness.processes import run, wait_until
+from tests.harness.processes import TIERSWAP, run, wait_until
 from tests.memory.old_kernel_test import UNIT_TESTS
 from tests.memory.pinned_store_test import WITHOUT_BTF
 
@@ -69,6 +70,23 @@ class Placement(unittest.TestCase):
         for page in range(guest.pages):
             guest.write(page, b"full" * (PAGE // 4))
         self.assertTrue(32 * MIB < guest.resident_pages() * PAGE < 224 * MIB, guest.resident_pages())
+
+    def test_a_guest_whose_minimum_does_not_fit_its_node_does_not_start(self) -> None:
+        cluster = self.enterContext(Cluster(sharing="none", etcd_nodes=1, pool_nodes=0, host_nvm="256MiB"))
+        mib = free_bytes_on_node(1) // MIB * 3 // 5
+
+        def start(name: str, *bound: bool) -> Domain:
+            """Its minimum is all of its RAM, which is in equal parts."""
+            cluster.add_vm(name, size=mib * MIB, quota="24MiB")
+            words: list[object] = [TIERSWAP, "run", name, "--cluster", cluster.dir, "--resident", mib * MIB, "--", QEMU, "-m", mib // len(bound) * len(bound)]
+            for part, is_bound in enumerate(bound):
+                policy = ",host-nodes=1,policy=bind" if is_bound else ""
+                words += ["-object", f"memory-backend-ram,id=ram{part},size={mib // len(bound)}M{policy}", "-numa", f"node,memdev=ram{part}"]
+            return self.enterContext(Domain(cluster, words))
+
+        self.assertEqual(start("first", True).failure(), "")
+        self.assertIn("NUMA node 1 has room for", start("second", True).failure())
+        self.assertEqual(start("wide", True, False, False, False).failure(), "")
 
     def test_new_and_returning_pages_follow_the_guests_cpuset(self) -> None:
         cluster = self.enterContext(Cluster(sharing="none", etcd_nodes=1, pool_nodes=0))

@@ -8,6 +8,7 @@ from tests.harness.debugger import CALL_BYTES, Debugger
 from tests.harness.linux_guest import KERNEL_OPTIONS, KVM, LinuxGuest
 from tests.harness.memory_guest import can_have_huge_pages, mapped_huge
 from tests.harness.processes import TIERSWAP, wait_until
+from tests.hypervisors.streaming_test import finish_migration
 
 RAM_MIB = 160
 
@@ -68,6 +69,27 @@ class UnderKvm(unittest.TestCase):
                 debugger.write(offset, contents := os.urandom(size))
                 self.assertEqual(debugger.count_wrong_pages(offset, contents), 0)
             guest.expect("all right")
+
+    def test_it_fills_untouched_memory_while_it_migrates(self) -> None:
+        """Its migration has left that memory out, so only KVM's log of stores brings it to the target."""
+        self.cluster.command("vm", "set", "vm0", "--quota=66MiB")
+        self.cluster.add_vm("vm1", size=f"{RAM_MIB}MiB", quota="66MiB")
+        (folder := self.cluster.scratch / "target").mkdir()
+        arriving = [word if word != "vm0" else "vm1" for word in self.paged]
+        uri = f"unix:{self.cluster.scratch}/stream"
+        with self.guest(self.paged) as source, LinuxGuest(folder, RAM_MIB, ["-incoming", uri], arriving, accelerator=KVM) as target:
+            source.expect("is up")
+            target.monitor("query-status")
+            source.monitor("migrate-set-capabilities", capabilities=[{"capability": "return-path", "state": True}])
+            source.monitor("migrate-set-parameters", **{"max-bandwidth": 1 << 12})
+            source.monitor("migrate", uri=uri)
+            source.type("churn 80")
+            source.expect("all right")
+            self.assertEqual(source.monitor("query-migrate")["status"], "active")
+            source.monitor("migrate-set-parameters", **{"max-bandwidth": 1 << 34, "downtime-limit": 100_000})
+            finish_migration(source)
+            target.type("round")
+            target.expect("all right")
 
     def test_every_word_is_right_while_the_daemon_is_killed(self):
         with self.guest(self.paged) as guest:

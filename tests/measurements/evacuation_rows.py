@@ -96,6 +96,7 @@ def migrate(pairs: list[tuple[IdleQemu, IdleQemu]], cluster: Cluster, mbit: int)
     for source, target in pairs:
         uri = f"unix:{cluster.scratch}/stream{source.pid()}"
         source.monitor("migrate-set-parameters", **{"max-bandwidth": mbit * 125_000})
+        source.monitor("migrate-set-capabilities", capabilities=[{"capability": "return-path", "state": True}])  # As libvirt does.
         target.monitor("migrate-incoming", uri=uri)
         source.monitor("migrate", uri=uri)
     for qemu in (qemu for pair in pairs for qemu in pair):

@@ -21,6 +21,7 @@
 #include "attach/preload/plugged_ram.h"
 #include "attach/preload/post_copy.h"
 #include "attach/preload/qemu_objects.h"
+#include "attach/preload/sparse_migration.h"
 #include "attach/preload/syscall_filter.h"
 #include "attach/preload_env.h"
 #include "attach/tell_user.h"
@@ -347,6 +348,7 @@ void note_machine_is_made() {
   if (is_machine_made.load(std::memory_order_relaxed)) return;
   is_machine_made = true;
   check_plugged_devices(check_device);
+  make_migrations_sparse();
   if (std::getenv(kSourceNeverSwitches) != nullptr)
     turn_post_copy_into_pre_copy(number_in(kSourceNeverSwitches) == 1);
 }
@@ -406,6 +408,18 @@ std::span<const char> ram_bytes() {
 bool has_ram() { return owner_of_ram == ::getpid(); }
 
 bool is_ram(const void* address) { return offset_in_ram(address) < ram_bytes().size(); }
+
+void for_each_paged_memory(const std::function<void(const PagedMemory&)>& visit) {
+  for (const PagedMemory* memory : {ram.load(), end_of_ram.load()}) {
+    if (memory != nullptr) visit(*memory);
+  }
+  if (plugged == nullptr) return;
+  for (const auto& block : plugged.load()->blocks()) visit(*block);
+}
+
+void note_ram_is_bound() {
+  if (!is_machine_made) for_each_paged_memory(&PagedMemory::check_binding);
+}
 
 bool free_ram(const void* address, size_t bytes) {
   const std::shared_ptr<PagedMemory> block =

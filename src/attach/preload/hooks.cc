@@ -21,8 +21,11 @@
 #include <filesystem>
 
 #include "attach/kvm_cpuid.h"
+#include "attach/preload/blank_target.h"
 #include "attach/preload/bounce.h"
 #include "attach/preload/guest_ram.h"
+#include "attach/preload/socket_identity.h"
+#include "attach/preload/sparse_migration.h"
 #include "attach/preload/syscall_filter.h"
 #include "attach/preload_env.h"
 #include "attach/tell_user.h"
@@ -68,7 +71,9 @@ long bind_to_nodes(void* address, size_t bytes, int mode, const unsigned long* n
   void* alias = is_ram(address) ? ::mremap(address, 0, bytes, MREMAP_MAYMOVE) : address;
   if (alias == MAP_FAILED) return -1;
   const long result = ::syscall(SYS_mbind, alias, bytes, mode, nodes, node_bits, flags);
-  if (alias != address) ::syscall(SYS_munmap, alias, bytes);
+  if (alias == address) return result;
+  ::syscall(SYS_munmap, alias, bytes);
+  if (result == 0) note_ram_is_bound();
   return result;
 }
 
@@ -83,12 +88,6 @@ bool sends_ram(const msghdr& message) {
     }
   }
   return false;
-}
-
-// Unlike its descriptor, this is not given to the next connection.
-ino_t identity_of(int socket) {
-  struct stat about{};
-  return ::fstat(socket, &about) == 0 ? about.st_ino : 0;
 }
 
 // QEMU sends the RAM only when the guest starts a vhost-user device, and exits if a SCSI adapter
@@ -126,7 +125,7 @@ bool announces_third_ring(int fd, const msghdr& message) {
 // A hot-plugged vhost-user back end would map the empty file, and take it for the guest's memory.
 ssize_t send_message(int fd, const msghdr& message, int flags) {
   if (!sends_ram(message) && !announces_third_ring(fd, message))
-    return ::syscall(SYS_sendmsg, fd, &message, flags);
+    return send_and_greet(fd, message, flags);
   tell_user(
       "tierswap: refused to share the guest's memory with another process: vhost-user cannot "
       "be used with paged RAM\n");
@@ -276,6 +275,12 @@ long mbind(void* address, size_t bytes, int mode, const unsigned long* nodes,
 
 ssize_t sendmsg(int fd, const msghdr* message, int flags) {
   return send_message(fd, *message, flags);
+}
+
+ssize_t recvmsg(int fd, msghdr* message, int flags) {
+  const ssize_t bytes = ::syscall(SYS_recvmsg, fd, message, flags);
+  note_received(fd, *message, bytes);
+  return bytes;
 }
 
 int fallocate64(int fd, int mode, off64_t offset, off64_t bytes) {

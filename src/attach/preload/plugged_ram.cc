@@ -78,4 +78,11 @@ std::shared_ptr<PagedMemory> PluggedRam::block_at(const void* address) {
   return next == blocks_.begin() ? nullptr : std::prev(next)->second;
 }
 
+std::vector<std::shared_ptr<PagedMemory>> PluggedRam::blocks() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::shared_ptr<PagedMemory>> all;
+  for (const auto& [address, block] : blocks_) all.push_back(block);
+  return all;
+}
+
 }  // namespace tierswap::preload

@@ -25,6 +25,7 @@ class PluggedRam {
   Result<void*> plug(size_t bytes);
   void unplug(const void* address);  // Does nothing unless a block begins there.
   std::shared_ptr<PagedMemory> block_at(const void* address);  // Or the last one before it.
+  std::vector<std::shared_ptr<PagedMemory>> blocks();
 
  private:
   std::span<char> unused_;

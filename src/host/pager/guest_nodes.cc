@@ -16,7 +16,8 @@ constexpr uint64_t kPolicySamples = 16;
 
 // A guest may also have pages on other nodes, and those must not be taken for a part of what these
 // nodes hold. So the limit and the use are both counted from a level that no guest reaches.
-Result<Enclosure> enclosure_of(const NodeSet& set, bool is_strict) {
+Result<Enclosure> enclosure_of(const NodeSet& set, uint64_t bound_samples) {
+  const bool is_strict = bound_samples > 0;
   constexpr int64_t kLevel = INT64_MAX >> 16;
   std::vector<int> nodes;
   for (int node = 0; std::cmp_less(node, set.size()); ++node) {
@@ -28,7 +29,8 @@ Result<Enclosure> enclosure_of(const NodeSet& set, bool is_strict) {
                                        fmt::join(nodes, " or ")),
                    .limit = kLevel + (is_strict ? memory->room() : kLevel),
                    .used = kLevel,
-                   .limit_for_loans = kLevel + memory->room_for_loans()};
+                   .limit_for_loans = kLevel + memory->room_for_loans(),
+                   .part = is_strict ? static_cast<double>(bound_samples) / kPolicySamples : 1};
 }
 
 }  // namespace
@@ -44,13 +46,13 @@ Result<std::vector<Enclosure>> GuestNodes::enclosures() {
   std::vector<Enclosure> found;
   const std::span<char> bytes = memory_.bytes();
   if (bytes.empty()) return found;
-  std::unordered_map<NodeSet, bool> are_strict{{cpuset_.confining_nodes(), false}};
+  std::unordered_map<NodeSet, uint64_t> bound_samples{{cpuset_.confining_nodes(), 0}};
   for (uint64_t i = 0; i < kPolicySamples; ++i)
-    are_strict[nodes_bound_at(&bytes[bytes.size() * (2 * i + 1) / (2 * kPolicySamples)])] = true;
+    ++bound_samples[nodes_bound_at(&bytes[bytes.size() * (2 * i + 1) / (2 * kPolicySamples)])];
   const NodeSet allowed = nodes_allowed_here();
-  for (const auto& [nodes, is_strict] : are_strict) {
+  for (const auto& [nodes, samples] : bound_samples) {
     if (nodes.none() || (allowed & ~nodes).none()) continue;
-    Result<Enclosure> enclosure = enclosure_of(nodes, is_strict);
+    Result<Enclosure> enclosure = enclosure_of(nodes, samples);
     if (!enclosure) return fail(enclosure);
     found.push_back(std::move(*enclosure));
   }

@@ -45,10 +45,12 @@ std::map<std::string, int64_t> promised_to_released(const std::filesystem::path&
     const Fd memory(::open(ram.file.c_str(), O_RDWR | O_CLOEXEC));
     const EnclosureFinder finder = enclosures_of(ram.process, memory, ram.bytes);
     for (const Enclosure& one : finder().value_or(std::vector<Enclosure>()))
-      pages[one.name] += ram.untouched_pages;
+      pages[one.name] += one.part_of(ram.untouched_pages);
   }
   return pages;
 }
+
+bool is_cgroup(const Enclosure& enclosure) { return enclosure.name.starts_with('/'); }
 
 bool is_hung_up(const Fd& socket) {
   pollfd state{.fd = socket.get()};
@@ -237,6 +239,7 @@ class Endpoint final : public MemoryEndpoint {
         link.socket, memory, {loop_, backend_, memory, in_force(memory), finder}, kind, finder};
     guest_ = &guest;
     const Deferred detach([this] { guest_ = nullptr; });
+    guest.pager.on_bound([this] { check_bound_nodes(); });
     std::ostringstream hot;  // Unlike an iterator, this does not throw if a read fails.
     hot << std::ifstream(hot_pages_path(path_), std::ios::binary).rdbuf();
     guest.pager.expect_hot(std::move(hot).str());
@@ -319,17 +322,33 @@ class Endpoint final : public MemoryEndpoint {
   Result<> check_enclosures(int64_t minimum) const {
     const int64_t own = std::max<int64_t>(guest_->pager.held_pages(), minimum_of(guest_->memory));
     if (minimum <= own) return {};
+    return check_room(guest_->enclosures().value_or(std::vector<Enclosure>()), own, minimum);
+  }
+
+  // QEMU binds its RAM only after it has been admitted.
+  void check_bound_nodes() {
+    guest_->pager.set_limits(in_force(guest_->memory));  // The budget finds its nodes.
+    std::vector<Enclosure> nodes = guest_->enclosures().value_or(std::vector<Enclosure>());
+    std::erase_if(nodes, is_cgroup);
+    const int64_t minimum = minimum_of(guest_->memory);
+    const Result<> fits = check_room(nodes, minimum, minimum);
+    if (!fits) guest_->memory.stop(fits.error());
+  }
+
+  // Each enclosure counts `own` pages for the guest already.
+  Result<> check_room(const std::vector<Enclosure>& all, int64_t own, int64_t minimum) const {
     std::map<std::string, int64_t> released = promised_to_released(socket_folder());
-    for (const Enclosure& one : guest_->enclosures().value_or(std::vector<Enclosure>())) {
+    for (const Enclosure& one : all) {
       const int64_t spoken_for =
           one.used + backend_.budget.unused_minimums(one.name) + released[one.name];
-      const int64_t room = std::max<int64_t>(own + one.limit - spoken_for, 0);
-      if (minimum <= room) continue;
-      const char* remedy = one.name.starts_with('/') ? "raise that cgroup's limit" : "make room";
-      return fail(Code::conflict, fmt::format("the guest of {} would need {} of memory, and {} has "
-                                              "room for {}; {} first",
-                                              name(), format_size(minimum * kPageSize), one.name,
-                                              format_size(room * kPageSize), remedy));
+      const int64_t room = std::max<int64_t>(one.part_of(own) + one.limit - spoken_for, 0);
+      if (one.part_of(minimum) <= room) continue;
+      return fail(
+          Code::conflict,
+          fmt::format("the guest of {} would need {} of memory, and {} has room for {}; {} first",
+                      name(), format_size(one.part_of(minimum) * kPageSize), one.name,
+                      format_size(room * kPageSize),
+                      is_cgroup(one) ? "raise that cgroup's limit" : "make room"));
     }
     return {};
   }

@@ -46,7 +46,7 @@ struct EnclosureTest : testing::Test {
   Guest& start() {
     return guests.emplace_back(budget, [this]() -> Result<std::vector<Enclosure>> {
       if (is_unreadable) return fail(Code::io);
-      return std::vector{Enclosure{"slice", limit, held() + others, limit_for_loans}};
+      return std::vector{Enclosure{"slice", limit, held() + others, limit_for_loans, part}};
     });
   }
 
@@ -69,6 +69,7 @@ struct EnclosureTest : testing::Test {
   MemoryBudget budget{world.loop, Sharing::all};
   int64_t limit = 3500;
   int64_t limit_for_loans = INT64_MAX;
+  double part = 1;
   int64_t others = 500;
   bool is_unreadable = false;
   Guest lender{budget, {}, 20 * kEntitlement};
@@ -118,6 +119,14 @@ TEST_F(EnclosureTest, AMinimumThatIsNotYetTakenIsSpokenFor) {
   start().pages = 100;
   EXPECT_EQ(budget.unused_minimums("slice"), kMinimum - 100);
   EXPECT_EQ(budget.unused_minimums("other"), 0);
+}
+
+TEST_F(EnclosureTest, OnlyThePartOfItThatMustLieWithin) {
+  Guest& guest = start();
+  part = 0.2;
+  guest.membership.update();
+  guest.pages = 0;
+  EXPECT_EQ(budget.unused_minimums("slice"), kMinimum / 5);
 }
 
 TEST_F(EnclosureTest, ANewGuestGetsItsEntitlementOnceABorrowerHasRepaid) {

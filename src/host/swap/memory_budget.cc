@@ -14,7 +14,7 @@ namespace tierswap {
 
 MemoryBudget::Membership::Membership(MemoryBudget& budget, User& user, bool returns,
                                      EnclosureFinder finder)
-    : budget_(budget), user_(user) {
+    : budget_(budget), user_(user), finder_(std::move(finder)) {
   user.describe(share_);
   share_.target = share_.protected_level = returns ? user.limit() : share_.entitlement;
   if (returns) {
@@ -24,9 +24,9 @@ MemoryBudget::Membership::Membership(MemoryBudget& budget, User& user, bool retu
   }
   budget_.members_.push_back(this);
   budget_.burst_.skip_next_change();
-  if (finder) {
-    note(finder());  // Before anything is granted.
-    tasks_.spawn(follow_enclosures(std::move(finder)));
+  if (finder_) {
+    note(finder_());  // Before anything is granted.
+    tasks_.spawn(follow_enclosures());
   }
   budget_.changed_.notify();
 }
@@ -36,7 +36,7 @@ void MemoryBudget::Membership::note(const Result<std::vector<Enclosure>>& found)
   if (!found) return;
   enclosures_.clear();
   for (const Enclosure& enclosure : *found) {
-    enclosures_.insert(enclosure.name);
+    enclosures_[enclosure.name] = enclosure;
     int64_t of_others = enclosure.used;
     for (const Membership* member : budget_.within(enclosure.name))
       of_others -= member->user_.held();
@@ -46,10 +46,10 @@ void MemoryBudget::Membership::note(const Result<std::vector<Enclosure>>& found)
   }
 }
 
-Task<> MemoryBudget::Membership::follow_enclosures(EnclosureFinder finder) {
+Task<> MemoryBudget::Membership::follow_enclosures() {
   for (;;) {
     co_await budget_.loop_.sleep(tuning::kEnclosurePollInterval);
-    note(co_await on_worker(budget_.loop_, finder));
+    note(co_await on_worker(budget_.loop_, finder_));
   }
 }
 
@@ -63,6 +63,7 @@ MemoryBudget::Membership::~Membership() {
 
 // A new or larger entitlement brings memory with it.
 void MemoryBudget::Membership::update() {
+  if (finder_) note(finder_());
   const int64_t before = std::exchange(entitlement_, described(*this).entitlement);
   const int64_t brought = budget_.brought_by(entitlement_ - before);
   budget_.allowance_ += brought;
@@ -333,7 +334,8 @@ int64_t MemoryBudget::unused_minimums(const std::string& enclosure) const {
   for (const Membership* member : within(enclosure)) {
     MemoryShare share;
     member->user_.describe(share);
-    pages += std::max<int64_t>(share.minimum - member->user_.held(), 0);
+    const int64_t unused = std::max<int64_t>(share.minimum - member->user_.held(), 0);
+    pages += member->enclosures_.at(enclosure).part_of(unused);
   }
   return pages;
 }
@@ -341,7 +343,7 @@ int64_t MemoryBudget::unused_minimums(const std::string& enclosure) const {
 // What it can be granted before another user in one of its enclosures has given frames up.
 int64_t MemoryBudget::room_left_for(const Membership& member) const {
   int64_t left = INT64_MAX;
-  for (const std::string& enclosure : member.enclosures_) {
+  for (const auto& [enclosure, last_reading] : member.enclosures_) {
     int64_t minimums = 0;
     int64_t entitlements = 0;
     int64_t limits = 0;

@@ -15,7 +15,6 @@
 #include <functional>
 #include <list>
 #include <map>
-#include <set>
 
 #include "base/result.h"
 #include "format/status.pb.h"
@@ -61,7 +60,7 @@ class MemoryBudget {
     Membership(const Membership&) = delete;
     ~Membership();
 
-    // Call it after a change to what describe() says.
+    // Call it after a change to what describe() says, or to its enclosures.
     void update();
     // The user is about to hold up to this much beyond its limit. The published budget covers it.
     void set_overdraft(int64_t pages);
@@ -70,7 +69,7 @@ class MemoryBudget {
    private:
     friend class MemoryBudget;
     void note(const Result<std::vector<Enclosure>>& found);
-    Task<> follow_enclosures(EnclosureFinder finder);
+    Task<> follow_enclosures();
 
     MemoryBudget& budget_;
     User& user_;
@@ -78,7 +77,8 @@ class MemoryBudget {
     int64_t entitlement_ = 0;  // At the last update. The share's may have been scaled.
     int64_t overdraft_ = 0;
     int64_t wanted_vacant_ = 0;  // At the last measurement.
-    std::set<std::string> enclosures_;
+    EnclosureFinder finder_;
+    std::map<std::string, Enclosure> enclosures_;  // By name.
     Scope tasks_;
   };
 

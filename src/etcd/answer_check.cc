@@ -12,6 +12,7 @@ namespace asio = boost::asio;
 using nlohmann::json;
 
 constexpr unsigned kHttpOk = 200;
+constexpr unsigned kHttpUnavailable = 503;
 
 // An answer opens with a flat header, which names the member. The rest is the same text on each,
 // and is not parsed, since a list of all VMs would hold up every other request.
@@ -35,13 +36,11 @@ ValueDigest digest_in(const json& pair, uint64_t revision) {
                          etcd_bytes_at(pair, "/value").value_or(""));
 }
 
-// Revision zero is the newest. The answer is empty after a failure.
-Task<std::string> read(EtcdPeer& member, const EtcdRead& keys, uint64_t revision) {
-  json request = keys.to_json();
-  request["revision"] = revision;
-  HttpAnswer answer =
-      co_await member.etcd().post("/v3/kv/range", request.dump(), tuning::kProxyIoTimeout);
-  co_return answer.status == kHttpOk ? std::move(answer.body) : "";
+// etcd refuses an empty key, and with it the other reads of its batch.
+std::optional<EtcdRead> read_in(const ProxyRules::Request& request) {
+  if (!request.path.ends_with(EtcdRead::kMethod)) return {};
+  std::optional<EtcdRead> keys = EtcdRead::parse(request.body);
+  return keys && !keys->key.empty() ? keys : std::nullopt;
 }
 
 bool agree(const std::string& one, const std::string& other) {
@@ -52,10 +51,39 @@ bool agree(const std::string& one, const std::string& other) {
 
 AnswerCheck::AnswerCheck(LinuxLoop& loop, KnownValues& known, EtcdPeer self,
                          std::vector<EtcdPeer> others)
-    : loop_(loop), known_(known), members_(std::move(others)), answers_(members_.size() + 1) {
+    : loop_(loop),
+      known_(known),
+      members_(std::move(others)),
+      self_(members_.size()),
+      answers_(members_.size() + 1) {
   members_.push_back(std::move(self));
-  for (EtcdPeer& member : members_)
+  for (EtcdPeer& member : members_) {
     member.etcd().keep_open_up_to(tuning::kEtcdMaxIdleConfirmationConnections);
+    readers_.emplace_back(loop, [&etcd = member.etcd()](std::string path, std::string json) {
+      return etcd.post(std::move(path), std::move(json), tuning::kProxyIoTimeout);
+    });
+  }
+}
+
+asio::awaitable<std::optional<HttpAnswer>> AnswerCheck::read_own(
+    const ProxyRules::Request& request) {
+  std::optional<EtcdRead> keys = read_in(request);
+  if (!keys) co_return std::nullopt;
+  HttpAnswer answer;
+  co_await await_task(tasks_, read_into(std::move(*keys), answer));
+  co_return answer;
+}
+
+Task<bool> AnswerCheck::read_into(EtcdRead keys, HttpAnswer& answer) {
+  answer = co_await readers_[self_].read(keys, 0);
+  if (answer.status == 0) answer.status = kHttpUnavailable;
+  co_return true;
+}
+
+// The answer is empty after a failure.
+Task<std::string> AnswerCheck::read(size_t member, const EtcdRead& keys, uint64_t revision) {
+  HttpAnswer answer = co_await readers_[member].read(keys, revision);
+  co_return answer.status == kHttpOk ? std::move(answer.body) : "";
 }
 
 asio::awaitable<bool> AnswerCheck::confirms(const ProxyRules::Request& request,
@@ -75,11 +103,9 @@ Task<bool> AnswerCheck::check(const ProxyRules::Request& request, std::string an
         has_succeeded && asked.contains(put))
       poll.swapped = digest_in(asked[put], revision);
     // Each member has decided it by its own database, so what it has left is compared.
-    if (members_.size() > 1 || !has_succeeded)
-      poll.own = co_await read(members_.back(), poll.keys, revision);
+    if (members_.size() > 1 || !has_succeeded) poll.own = co_await read(self_, poll.keys, revision);
     if (poll.own.empty()) co_return false;
-  } else if (const std::optional<EtcdRead> keys = EtcdRead::parse(request.body);
-             keys && request.path.ends_with(EtcdRead::kMethod)) {
+  } else if (const std::optional<EtcdRead> keys = read_in(request)) {
     poll.keys = *keys;
   } else {
     co_return true;  // An operator's other calls of etcd, such as for its list of members.
@@ -102,34 +128,34 @@ Task<bool> AnswerCheck::check(const ProxyRules::Request& request, std::string an
 }
 
 Task<> AnswerCheck::ask(size_t member, Poll& poll) {
-  const bool is_self = member == members_.size() - 1;
+  const bool is_self = member == self_;
   const bool agrees =
-      co_await (is_self ? vouches_alone(poll) : vouches(members_[member], poll.keys, poll.own));
+      co_await (is_self ? vouches_alone(poll) : vouches(member, poll.keys, poll.own));
   answers_[member] += agrees;
   if (agrees) preferred_ = member;
   poll.is_confirmed |= agrees;
   poll.answered.notify();
 }
 
-Task<bool> AnswerCheck::vouches(EtcdPeer& member, const EtcdRead& keys, const std::string& own) {
+Task<bool> AnswerCheck::vouches(size_t member, const EtcdRead& keys, const std::string& own) {
   const std::string newest = co_await read(member, keys, 0);
   if (agree(newest, own)) co_return true;
   if (newest.empty()) co_return false;
   // The keys may have changed since. Then this member has taken those changes too.
   const std::string earlier = co_await read(member, keys, revision_of(own));
-  const std::string later = co_await read(members_.back(), keys, revision_of(newest));
+  const std::string later = co_await read(self_, keys, revision_of(newest));
   co_return agree(earlier, own) && agree(later, newest);
 }
 
 Task<bool> AnswerCheck::vouches_alone(const Poll& poll) {
-  EtcdPeer& self = members_.back();
+  EtcdPeer& self = members_[self_];
   if (members_.size() > 1) {
     const HttpAnswer list =
         co_await self.etcd().post("/v3/cluster/member/list", "{}", tuning::kProxyIoTimeout);
     if (object_in(list.body)["members"].size() != 1) co_return false;
   }
   if (poll.guard) {
-    std::string tested = co_await read(self, {*poll.guard}, revision_of(poll.own));
+    std::string tested = co_await read(self_, {*poll.guard}, revision_of(poll.own));
     if (!co_await has_known_values(std::move(tested))) co_return false;
   }
   if (poll.swapped) known_.add_swapped(*poll.swapped);

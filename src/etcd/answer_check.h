@@ -10,7 +10,7 @@
 #include "etcd/https_proxy.h"
 #include "etcd/known_values.h"
 #include "etcd/peer.h"
-#include "io/linux/etcd_requests.h"
+#include "etcd/read_batcher.h"
 #include "io/signal.h"
 
 namespace tierswap {
@@ -19,6 +19,8 @@ class AnswerCheck {
  public:
   AnswerCheck(LinuxLoop& loop, KnownValues& known, EtcdPeer self, std::vector<EtcdPeer> others);
 
+  // This member's answer, if the request is a plain read. It must outlive the call.
+  boost::asio::awaitable<std::optional<HttpAnswer>> read_own(const ProxyRules::Request& request);
   // Both arguments must outlive the call.
   boost::asio::awaitable<bool> confirms(const ProxyRules::Request& request,
                                         const std::string& answer);
@@ -34,17 +36,21 @@ class AnswerCheck {
     std::optional<ValueDigest> swapped{};
   };
 
+  Task<bool> read_into(EtcdRead keys, HttpAnswer& answer);
+  Task<std::string> read(size_t member, const EtcdRead& keys, uint64_t revision);
   Task<bool> check(const ProxyRules::Request& request, std::string answer);
   Task<> ask(size_t member, Poll& poll);
-  Task<bool> vouches(EtcdPeer& member, const EtcdRead& keys, const std::string& own);
+  Task<bool> vouches(size_t member, const EtcdRead& keys, const std::string& own);
   Task<bool> vouches_alone(const Poll& poll);
   Task<bool> has_known_values(std::string answer);
 
   LinuxLoop& loop_;
   KnownValues& known_;
   std::vector<EtcdPeer> members_;  // This one is the last.
-  std::vector<uint64_t> answers_;  // That each has confirmed.
-  size_t preferred_ = 0;           // The one that vouched last.
+  const size_t self_;
+  std::deque<ReadBatcher> readers_;  // Of each.
+  std::vector<uint64_t> answers_;    // That each has confirmed.
+  size_t preferred_ = 0;             // The one that vouched last.
   Scope tasks_;
 };
 

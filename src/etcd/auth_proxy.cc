@@ -128,6 +128,7 @@ Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& confi
                                 {.authorize = authorize,
                                  .socket = kEtcdSocket,
                                  .relays = is_relayed,
+                                 .fetches = std::bind_front(&AnswerCheck::read_own, &answers),
                                  .confirms = std::bind_front(&AnswerCheck::confirms, &answers),
                                  .trusts = is_trusted,
                                  .answer_timeout = config.answer_timeout_s * 1s});

@@ -87,6 +87,12 @@ int agree_to_http2(SSL* /*session*/, const unsigned char** chosen, unsigned char
   return SSL_TLSEXT_ERR_OK;
 }
 
+// Call it only with bytes to send: etcd 3.5 cannot stop while a connection has sent it nothing.
+awaitable<void> connect_once(const ProxyRules& rules, ServerStream& server) {
+  if (!server.socket().is_open())
+    co_await server.socket().async_connect({rules.socket}, use_awaitable);
+}
+
 awaitable<Response> forward_request(ServerStream& server, std::string path, std::string body) {
   http::request<http::string_body> request{http::verb::post, path, 11, std::move(body)};
   request.set(http::field::host, "localhost");
@@ -138,7 +144,14 @@ awaitable<void> filter_requests(const ProxyState& state, std::string caller, Loa
       response = {static_cast<http::status>(own->status), 11, own->body};
     } else {
       request.body = std::move(std::get<std::string>(decision));
-      response = co_await forward_request(server, request.path, request.body);
+      std::optional<HttpAnswer> fetched;
+      if (state.rules.fetches) fetched = co_await state.rules.fetches(request);
+      if (fetched) {
+        response = {static_cast<http::status>(fetched->status), 11, std::move(fetched->body)};
+      } else {
+        co_await connect_once(state.rules, server);
+        response = co_await forward_request(server, request.path, request.body);
+      }
     }
     if (load) load->charge(std::ssize(response.body()) * tuning::kProxyAnswerByteCost);
     if (state.rules.confirms && !std::holds_alternative<HttpAnswer>(decision) &&
@@ -188,7 +201,6 @@ awaitable<void> serve(std::shared_ptr<ProxyState> state, tcp::socket socket) {
   const Deferred ended([&] {
     if (load) load->connections.erase(id);
   });
-  if (!rules.socket.empty()) co_await server.socket().async_connect({rules.socket}, use_awaitable);
   beast::flat_buffer received(tuning::kProxyMaxRequestBytes);
   client.next_layer().expires_after(tuning::kProxyIdleTimeout);
   received.commit(co_await asio::async_read(client, received.prepare(ProxyRules::kOpeningBytes),
@@ -197,6 +209,7 @@ awaitable<void> serve(std::shared_ptr<ProxyState> state, tcp::socket socket) {
   const std::string opening = beast::buffers_to_string(received.data());
   if (rules.relays && rules.relays(*caller, opening)) {
     if (rules.admits && !co_await rules.admits(*caller, opening)) co_return;
+    co_await connect_once(rules, server);
     co_await asio::async_write(server, received.data(), use_awaitable);
     const auto is_revoked = [&] { return state->keys->has_revoked_peer(client.native_handle()); };
     co_await (relay(client, server, is_revoked) && relay(server, client, is_revoked));

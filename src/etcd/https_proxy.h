@@ -28,6 +28,9 @@ struct ProxyRules {
   std::function<bool(const std::string& caller, const std::string& opening)> relays{};
   // If there is one, such a connection first waits for it, and is closed unless it agrees.
   std::function<boost::asio::awaitable<bool>(std::string caller, std::string opening)> admits{};
+  // If there is one, it is given the request as the server would get it, and may fetch the server's
+  // answer in the proxy's place.
+  std::function<boost::asio::awaitable<std::optional<HttpAnswer>>(const Request&)> fetches{};
   // If there is one, the server's answer waits for it, and is withheld unless it agrees. It is
   // given the request as the server got it.
   std::function<boost::asio::awaitable<bool>(const Request&, const std::string& answer)> confirms{};

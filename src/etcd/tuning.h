@@ -93,8 +93,14 @@ constexpr Duration kEtcdUnknownValueGrace = 20ms;
 constexpr RetryPolicy kEtcdUnknownValueRetry{.delay = 1ms, .max_delay = 20ms, .timeout = 5s};
 // Of the swaps since the last check, so many are remembered. A read of another needs a check.
 constexpr size_t kEtcdMaxUncheckedSwaps = 100'000;
-// etcd answers reads in batches, with one of each node at most. Each beyond this costs a handshake.
+// Each kind of list has a connection while it is read. Each beyond this costs a handshake.
 constexpr size_t kEtcdMaxIdleConfirmationConnections = 1024;
+
+// etcd takes 128 operations and 1.5 MiB in one transaction.
+constexpr size_t kEtcdMaxReadsPerBatch = 128;
+constexpr size_t kEtcdMaxReadBatchBytes = 256 * kKiB;
+// The next reads wait this long for the call before them, which may be on a dead connection.
+constexpr Duration kEtcdReadBatchPatience = 100ms;
 
 // What one host or pool node may ask of one member. Each request costs its caller time, and waits
 // once that caller has spent more than has passed, beyond a burst. That allows 1,000 requests, 400

@@ -443,14 +443,22 @@ void Admission::release_unneeded_backing() {
 void Admission::open(VmState& state) { vms_.emplace(state.spec.name(), callbacks_.open(state)); }
 
 // Copies the list of VMs to the registry whenever the two may differ, and now and then regardless.
-// That takes a request for each VM, so after a mere change of the reservation only that is copied.
+// That takes a request for each VM, so after a mere change of the reservation only that is copied,
+// and likewise a VM that has become memory.
 Task<> Admission::registry_sync_loop() {
-  const auto is_memory = [](const auto& named) { return named.second->spec().is_memory(); };
-  for (int64_t round = 1, memory_vms = 0;; ++round) {
-    const int64_t before = std::exchange(memory_vms, std::ranges::count_if(vms_, is_memory));
-    registry_may_differ_ |= memory_vms != before;
+  std::set<VmId> memory_vms;
+  for (int64_t round = 1;; ++round) {
+    const std::set<VmId> before = std::exchange(memory_vms, {});
+    for (const auto& [name, vm] : vms_) {
+      if (vm->spec().is_memory()) memory_vms.emplace(VmId{vm->spec().id()});
+    }
+    std::vector<VmId> now_memory;
+    std::ranges::set_difference(memory_vms, before, std::back_inserter(now_memory));
     if (std::exchange(registry_may_differ_, false) || round % tuning::kRegistrySyncRounds == 0) {
       std::ignore = co_await one_at_a_time(sync_registry());
+    } else if (!now_memory.empty()) {
+      if (!co_await one_at_a_time(sync_memory_vms(std::move(now_memory))))
+        registry_may_differ_ = true;
     } else if (std::exchange(reservation_may_differ_, false)) {
       std::ignore = co_await one_at_a_time(sync_reservation());
     }
@@ -534,6 +542,17 @@ Task<Result<>> Admission::sync_registry() {
   }
   const Result<> reserved = co_await put_reservation();
   co_return reserved ? co_await restore_tombstones() : reserved;
+}
+
+Task<Result<>> Admission::sync_memory_vms(std::vector<VmId> vms) {
+  publish_manifest();
+  if (const auto current = co_await check_no_successor(); !current) co_return current;
+  for (const VmId id : vms) {
+    const VmState* vm = find_living(id);
+    if (!vm) continue;
+    if (const auto put = co_await registry_.put_vm(vm->spec); !put) co_return put;
+  }
+  co_return {};
 }
 
 Task<Result<>> Admission::sync_reservation() {

@@ -75,6 +75,7 @@ class Admission {
   Task<Result<>> mark_removed(pb::VmSpec spec);
   Task<Result<>> record_removals();
   Task<Result<>> sync_registry();
+  Task<Result<>> sync_memory_vms(std::vector<VmId> vms);
   Task<Result<>> sync_reservation();
   Task<Result<>> put_reservation();
   Task<Result<>> check_no_successor();

@@ -1,6 +1,6 @@
 # 2755. Reads collapse on saturated links
 
-**Open.** It was seen once, and has no test. No page was wrong or lost.
+**Fixed.** No page was wrong or lost.
 
 ## What happened
 
@@ -14,10 +14,20 @@ That lasted for the remaining 25 s, although most of the repair ended and the lo
 | The nodes' tunnels | 93 to 96% busy | 90 to 97% |
 | Bytes that a node received | 151 to 160 MB/s | 88 to 118 MB/s |
 
-## The suspected cause
+Two nodes lost 10 to 26% of their time to the hypervisor just before, which may have begun it. But it went on after that had passed.
 
-Two nodes lost 10 to 26% of their time to the hypervisor just before, which may have begun it. But it went on after that had passed. Hosts sent about two requests for each read in that time, and on these links a request costs about as much whether or not it finds the page.
+## The cause
 
-A read should add no load when all nodes are slow ([458](../458-reads-from-an-overloaded-pool.md)). That rule compares backlogs, and asks no other node while two holders are at work. After a loss, a quarter of the segments have one known holder, so a late read may go on to nodes that have less backlog and no copy. This has not been confirmed.
+A read should add no load when nodes are slow ([458](../458-reads-from-an-overloaded-pool.md)), but that rule held back only while two holders were awaited. After a loss, a quarter of the segments have one. There were two faults, and on those links a request costs as much whether or not it finds a page.
 
-To confirm it, count the reads that are answered with "not found", in a simulated pool whose links are limited by messages, with one node lost.
+| Fault | Now | Requests that found no copy, before and after (simulation) |
+|---|---|---|
+| A read that its only holder had not answered within the hedge delay went to every node with half of that holder's backlog | It stays with a holder that has answered another read in the last 0.5 s | 1,386 and none, in 2,000 reads beside one slow survivor |
+| Each of those nodes was asked again every 100 ms, whatever its backlog. A holder that was silent for a moment was enough | A node that has denied having a copy rests for a second, while a holder has yet to answer | 103 and none, in 0.4 s for five reads whose holders paused |
+
+The tests are `OverloadedReads.AskOnlyTheHolderThatIsLeftAfterALoss` and `AreNotRepeatedToOtherNodesWhileTheirHoldersPause`. The cost is that a copy which repair has just made, and which the host has not listed yet, is found up to a second later if the last known holder stops too.
+
+## Wrong turns
+
+The first test gave each simulated node a link of 3,000 bytes a second, so that it took 100 requests, and the first rule changed nothing there. Grants and catalogs used a third of those links, and repair all of them. A count of the replies by second did show the second fault, which had not been suspected: denials came in bursts whenever a catalog kept a holder silent.
+So the tests count denials, and do not reproduce the collapse itself. That it is gone rests on [the runs on separate machines](../2993-four-hundred-hosts-and-a-thousand.md), which also gather their reads.

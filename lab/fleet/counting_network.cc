@@ -45,6 +45,13 @@ class CountingNetwork::Counted final : public Connection {
     open_.emplace(id_of(message), network_.count(address_, message));
     connection_->send(std::move(message));
   }
+  void encode_and_send(std::move_only_function<SplitMessage()> encode) override {
+    SplitMessage split = encode();
+    Bytes message = std::move(split.head) + split.tail;
+    open_.emplace(id_of(message), network_.count(address_, message));
+    connection_->encode_and_send(
+        [message = std::move(message)]() mutable { return SplitMessage{std::move(message)}; });
+  }
 
  private:
   CountingNetwork& network_;

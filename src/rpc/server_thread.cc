@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "base/versions.h"
+#include "format/record.h"
 #include "rpc/request_codec.h"
 #include "rpc/tuning.h"
 
@@ -107,10 +108,13 @@ Task<> Server::Thread::answer_ping(uint64_t session_id, uint64_t id) {
 
 Task<> Server::Thread::serve(uint64_t session_id, pb::Request request, SharedBytes segment,
                              uint64_t bytes) {
-  const Session& session = sessions_.at(session_id);
+  Session& session = sessions_.at(session_id);
   Caller& caller = session.caller;
   const uint64_t id = request.id();
   const bool asks_status = request.has_status();
+  const bool reads_record =
+      request.has_read_segment() && request.read_segment().length() <= kMaxRecordBytes;
+  const std::shared_ptr<Bunch> bunch = reads_record ? join_bunch(session) : nullptr;
   const bool are_too_many = ++caller.requests > tuning::kMaxRequestsPerCaller;
   const bool are_too_large = (caller.request_bytes += bytes) > tuning::kMaxRequestBytesPerCaller;
   pb::Reply reply;
@@ -122,14 +126,27 @@ Task<> Server::Thread::serve(uint64_t session_id, pb::Request request, SharedByt
   }
   --caller.requests;
   caller.request_bytes -= bytes;
-  send(session_id, id, std::move(reply));
+  if (bunch) --bunch->open;
+  if (bunch && bunch->reads > 1) {
+    co_await send_with(*bunch, session_id, encode(id, std::move(reply)));
+  } else {
+    send(session_id, id, std::move(reply));
+  }
   // A caller that gets replies sends no pings, so these must tell it to wait for its other calls.
   if (calls_on_servers_loop_ > 0) scope_.spawn(probe_servers_loop());
 }
 
-void Server::Thread::send(uint64_t session_id, uint64_t id, pb::Reply reply) {
-  const auto found = sessions_.find(session_id);
-  if (found == sessions_.end()) return;
+std::shared_ptr<Server::Thread::Bunch> Server::Thread::join_bunch(Session& session) {
+  std::shared_ptr<Bunch>& bunch = session.bunch;
+  if (!bunch || bunch->open == 0 || bunch->reads == tuning::kMaxReadsPerBunch ||
+      loop_.now() > bunch->began + tuning::kReadBunchArrivalTime)
+    bunch = std::make_shared<Bunch>(loop_);
+  ++bunch->reads;
+  ++bunch->open;
+  return bunch;
+}
+
+Bytes Server::Thread::encode(uint64_t id, pb::Reply reply) const {
   reply.set_id(id);
   reply.set_is_passing_on(is_servers_own() ? server_.is_passing_on()
                                            : loop_.now() < passing_on_until_);
@@ -137,7 +154,24 @@ void Server::Thread::send(uint64_t session_id, uint64_t id, pb::Reply reply) {
     reply = error_reply({Code::unreachable, "the answer is too large for a message"});
     reply.set_id(id);
   }
-  found->second.connection.send(reply.SerializeAsString());
+  return reply.SerializeAsString();
+}
+
+void Server::Thread::send(uint64_t session_id, uint64_t id, pb::Reply reply) {
+  const auto found = sessions_.find(session_id);
+  if (found != sessions_.end()) found->second.connection.send(encode(id, std::move(reply)));
+}
+
+Task<> Server::Thread::send_with(Bunch& bunch, uint64_t session_id, Bytes reply) {
+  bunch.replies.push_back(std::move(reply));
+  if (bunch.open > 0) co_await bunch.answered.wait_for(tuning::kMaxReadBunchWait);
+  if (bunch.open == 0) bunch.answered.notify();
+  const auto found = sessions_.find(session_id);
+  if (found == sessions_.end()) co_return;
+  for (Bytes& ready : std::exchange(bunch.replies, {})) {
+    found->second.connection.encode_and_send(
+        [ready = std::move(ready)]() mutable { return SplitMessage{std::move(ready)}; });
+  }
 }
 
 // Until the server's loop has destroyed the connection, its callbacks find no session.

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "io/remote_scope.h"
+#include "io/signal.h"
 #include "rpc/server.h"
 
 namespace tierswap {
@@ -18,11 +19,22 @@ class Server::Thread {
   void remove(uint64_t session_id) { sessions_.erase(session_id); }
 
  private:
+  // Reads of records that have arrived together.
+  struct Bunch {
+    explicit Bunch(Loop& loop) : began(loop.now()), answered(loop) {}
+
+    Time began;
+    Signal answered;
+    size_t reads = 0;
+    size_t open = 0;
+    std::vector<Bytes> replies;  // That wait for the rest.
+  };
   struct Session {
     Caller& caller;
     Connection& connection;
-    bool heard = true;          // Since the last sweep.
-    uint64_t last_arrived = 0;  // The highest id of a whole request.
+    bool heard = true;               // Since the last sweep.
+    uint64_t last_arrived = 0;       // The highest id of a whole request.
+    std::shared_ptr<Bunch> bunch{};  // The latest.
   };
 
   bool is_servers_own() const { return &loop_ == &server_.loop_; }
@@ -35,7 +47,10 @@ class Server::Thread {
   void receive(uint64_t session_id, Bytes message, SharedBytes segment);
   Task<> answer_ping(uint64_t session_id, uint64_t id);
   Task<> serve(uint64_t session_id, pb::Request request, SharedBytes segment, uint64_t bytes);
+  std::shared_ptr<Bunch> join_bunch(Session& session);
+  Bytes encode(uint64_t id, pb::Reply reply) const;
   void send(uint64_t session_id, uint64_t id, pb::Reply reply);
+  Task<> send_with(Bunch& bunch, uint64_t session_id, Bytes reply);
   void close(uint64_t session_id);
   Task<> sweep_loop();
 

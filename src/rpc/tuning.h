@@ -70,6 +70,11 @@ constexpr uint64_t kMaxRequestsPerCaller = 4096;
 constexpr uint64_t kMaxRequestBytesPerCaller = 4 * kMaxMessageBytes;
 // A connection that was silent for a whole interval is closed. A live peer pings within it.
 constexpr Duration kIdleConnectionSweepInterval = 30s;
+// Reads of records that arrive together are answered together, in one packet. They count as such
+// within the first time, up to so many, and an answer waits for the others for the second time.
+constexpr Duration kReadBunchArrivalTime = 100us;
+constexpr size_t kMaxReadsPerBunch = 8;
+constexpr Duration kMaxReadBunchWait = 1ms;
 // While it answers for the server's loop, a connection's thread asks after that loop this often.
 constexpr Duration kLoopProbeInterval = 50ms;
 // It stops answering pings once the loop has not run for this long, so that callers fail over.

@@ -107,9 +107,13 @@ Duration PoolReader::Lane::backlog(const Link& link, Time now) {
   return asked.empty() ? 0s : now - *asked.begin();
 }
 
-bool PoolReader::Lane::is_at_work(const Link& link, Time now) const {
+bool PoolReader::Lane::has_read_since(const Link& link, Time since) const {
   const auto last = last_read.find(link->id());
-  return last != last_read.end() && now < last->second + tuning::kPoolReadTimeout;
+  return last != last_read.end() && last->second > since;
+}
+
+bool PoolReader::Lane::is_at_work(const Link& link, Time now) const {
+  return has_read_since(link, now - tuning::kPoolReadTimeout);
 }
 
 std::vector<Link> PoolReader::likely_holders(Serial name, Lane& lane) const {
@@ -125,18 +129,22 @@ std::vector<Link> PoolReader::likely_holders(Serial name, Lane& lane) const {
   return holders;
 }
 
-// While two holders are at work on it, no other node is likely to have a copy.
+// While a holder works through its queue, or two have been asked, no other node is likely to have a
+// copy. Asking them all would multiply the load just when the pool is behind.
 bool PoolReader::is_worth_asking(const Search& search, const Link& link) const {
   const Time now = loop_.now();
   const Duration least = tuning::kMinBacklogRatioToHedge * search.lane.backlog(link, now);
-  int at_work = 0;
+  int awaited = 0;
+  bool will_answer = false;
   for (const Link& holder : search.holders) {
     const Peer& peer = search.peer_of(holder);
     if (!search.awaited.contains(&peer) || !peer.responsive()) continue;
     if (search.lane.backlog(holder, now) < least) return false;
-    ++at_work;
+    ++awaited;
+    will_answer |= !search.last_asked.contains(holder->id()) &&
+                   search.lane.has_read_since(holder, now - tuning::kMaxPoolReadHedgeDelay);
   }
-  return at_work < 2 || std::ranges::count(search.holders, link) > 0;
+  return (awaited < 2 && !will_answer) || std::ranges::count(search.holders, link) > 0;
 }
 
 void PoolReader::ask(Search& search, const Link& link) {
@@ -166,7 +174,17 @@ Task<> PoolReader::ask_loop(Search& search, Link link) {
     search.changed.notify();
     if (search.found) link->direct.grow();
     if (!search.found) co_await retry.wait();
+    while (rests_after_denial(search, id, loop_.now())) co_await retry.wait();
   }
+}
+
+// A holder that is silent for a moment must not have its reads repeated to every other node.
+bool PoolReader::rests_after_denial(const Search& search, PoolNodeId node, Time now) {
+  return search.had_no_copy.contains(node) &&
+         now < search.last_asked.at(node) + tuning::kDenialLastsBesideAHolder &&
+         std::ranges::any_of(
+             search.holders,
+             [&](const Link& holder) { return !search.last_asked.contains(holder->id()); });
 }
 
 // A call that times out while the node answers others is still in its queue, and the next one joins
@@ -188,8 +206,12 @@ Task<> PoolReader::call(Lane& lane, Link link, pb::Request request, Time first_a
                         Promise<pb::Reply> answered) {
   std::multiset<Time>& unanswered = lane.unanswered[link->id()];
   const auto asked = unanswered.insert(unanswered.end(), first_asked);
+  ReadGate& gate = gates_.try_emplace(link->id(), loop_).first->second;
+  if (&lane == &records_) co_await gate.pass();
+  const Time sent = loop_.now();
   pb::Reply reply =
       co_await links_.call(link, lane.connection, std::move(request), tuning::kPoolReadTimeout);
+  if (&lane == &records_) gate.note_end(sent);
   unanswered.erase(asked);
   if (outcome(reply)) lane.last_read[link->id()] = loop_.now();
   answered.set(std::move(reply));

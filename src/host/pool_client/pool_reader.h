@@ -4,12 +4,14 @@
 //
 // The holder with the fewest of this host's reads unanswered is asked first. A node's *backlog* is
 // the age of the oldest of those, and a hedge goes only to a node with far less. So reads avoid a
-// slow node, and add nothing to the load when all nodes are slow (journal/458).
+// slow node, and add nothing to the load when all nodes are slow (journal/458). Nodes that are not
+// known to hold a copy are left alone while a holder keeps answering (journal/bugs/2755).
 #pragma once
 
 #include <set>
 
 #include "host/pool_client/pool_links.h"
+#include "host/pool_client/read_gate.h"
 #include "host/pool_client/tuning.h"
 #include "io/adaptive_timeout.h"
 
@@ -74,6 +76,7 @@ class PoolReader {
   // The reads that share a kind of connection, and so take about as long.
   struct Lane {
     Duration backlog(const Link& link, Time now);
+    bool has_read_since(const Link& link, Time since) const;
     bool is_at_work(const Link& link, Time now) const;  // It has lately answered with bytes.
 
     Peer PoolLink::* connection;
@@ -85,6 +88,7 @@ class PoolReader {
   std::vector<Link> likely_holders(Serial name, Lane& lane) const;
   bool is_queued(const Search& search) const;
   bool is_worth_asking(const Search& search, const Link& link) const;
+  static bool rests_after_denial(const Search& search, PoolNodeId node, Time now);
   void ask(Search& search, const Link& link);
   Task<> ask_loop(Search& search, Link link);
   Task<pb::Reply> await_turn(Lane& lane, Link link, pb::Request request);
@@ -103,6 +107,7 @@ class PoolReader {
   uint64_t& corrupt_reads_;
   Lane records_{&PoolLink::reads};
   Lane bulk_{&PoolLink::writes};
+  std::map<PoolNodeId, ReadGate> gates_;  // For records.
   // Readings of the list of members, of which at most one is under way.
   uint64_t refreshes_begun_ = 0;
   uint64_t refreshes_ended_ = 0;

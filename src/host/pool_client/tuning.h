@@ -63,6 +63,12 @@ constexpr Duration kMaxPoolReadHedgeDelay = 500ms;
 constexpr int kMinBacklogRatioToHedge = 2;
 constexpr Duration kPoolReadTimeout = 5s;  // Of one request to a node that still answers pings.
 constexpr RetryPolicy kPoolReadRetry{.delay = 100ms};
+// While a holder is awaited, a node that has denied having a copy is asked again only this often.
+constexpr Duration kDenialLastsBesideAHolder = 1s;
+// Reads from a node wait for an earlier one that has taken this long, which is more than a healthy
+// read takes beside full intake. They wait for the second time at most.
+constexpr Duration kGatherReadsAfter = 5ms;
+constexpr Duration kMaxReadGatheringTime = 25ms;
 // A copy that repair is moving can be missed at both ends, but not this many times in a row.
 constexpr int kMissesBeforePageIsLost = 3;
 // A device error may pass, so this many count as one miss.

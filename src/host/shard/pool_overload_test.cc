@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "host/pool_client/tuning.h"
 #include "host/shard/shard.h"
 #include "pool/manager/test_pool.h"
 
@@ -201,6 +202,12 @@ class OverloadedReads : public testing::Test {
       if (vm.backpressure.is_in_pool(page)) pages_.push_back(page);
     }
     for (uint32_t node = 0; node < kNodes; ++node) limit_reads(node, kNodeReadsPerSecond);
+    for (auto& it : pool.nodes) {
+      it.computer.port.tamper = [this](bool is_reply, const Bytes& message) {
+        if (pb::Reply reply; is_reply && reply.ParseFromString(message))
+          denials += failed_with(outcome(reply), Code::not_found);
+      };
+    }
   }
 
   void limit_reads(uint32_t node, uint64_t per_second) {
@@ -224,6 +231,7 @@ class OverloadedReads : public testing::Test {
   FloodedHost host{world, 0, /*promotion_rate=*/0};
   MemoryBackend& vm = *host.vm;  // NOLINT(*-optional-access)
   uint32_t done = 0;
+  uint32_t denials = 0;
   Duration waited{};
   Duration longest_wait{};
 
@@ -258,6 +266,28 @@ TEST_F(OverloadedReads, AvoidASlowNode) {
   limit_reads(1, kNodeReadsPerSecond / 10);
   offer(kPoolReadsPerSecond * 2 / 3, 10s);
   EXPECT_LT(seconds(longest_wait), 0.5);
+}
+
+// One survivor is slow, so the reads that only it can answer are late. The others must not get
+// them.
+TEST_F(OverloadedReads, AskOnlyTheHolderThatIsLeftAfterALoss) {
+  pool.nodes[0].computer.lose_power();
+  offer(kNodeReadsPerSecond, 1s);
+  limit_reads(1, kNodeReadsPerSecond / 10);
+  offer(kPoolReadsPerSecond / 2, 5s);
+  EXPECT_GT(longest_wait, tuning::kMaxPoolReadHedgeDelay + tuning::kPoolReadRetry.delay);
+  EXPECT_EQ(denials, 0);
+}
+
+// Each may be asked once, since repair could have given it a copy.
+TEST_F(OverloadedReads, AreNotRepeatedToOtherNodesWhileTheirHoldersPause) {
+  for (const uint32_t node : {0, 1, 2}) pool.nodes[node].computer.process.pause();
+  offer(kPoolReadsPerSecond / 2, 100ms);
+  world.run_for(400ms);
+  EXPECT_GT(std::exchange(denials, 0), 0);
+  world.run_for(400ms);
+  EXPECT_LT(done, kPoolReadsPerSecond / 20);
+  EXPECT_EQ(denials, 0);
 }
 
 // The hosts' uploads keep queueing for permits, only to find no room.

@@ -40,17 +40,18 @@ class TlsConnection::State : public std::enable_shared_from_this<State> {
   }
 
   void send(SplitMessage message) {
-    const size_t bytes = message.head.size() + message.tail.size();
-    if (bytes > kMaxMessageBytes) return disconnect();  // As the receiver would.
-    if (!stream_.socket().is_open()) return;
-    const size_t header_bytes = framing_ == Framing::messages ? sizeof(Length) : 0;
-    unsent_bytes_ += header_bytes + bytes;
-    if (unsent_bytes_ > tuning::kMaxUnsentBytesPerConnection) return disconnect();
-    const Length length(bytes);
-    enqueue(Bytes(reinterpret_cast<const char*>(length.data()), header_bytes));
-    enqueue(std::move(message.head));
-    enqueue(std::move(message.tail));
-    if (!sending_) write();
+    enqueue(std::move(message));
+    if (!sending_ && !unsent_.empty()) write();
+  }
+
+  // The messages that one callback of the loop sends this way share their packets.
+  void send_soon(SplitMessage message) {
+    enqueue(std::move(message));
+    if (std::exchange(write_is_posted_, true)) return;
+    asio::post(stream_.socket().get_executor(), [self = shared_from_this()] {
+      self->write_is_posted_ = false;
+      if (!self->sending_ && !self->unsent_.empty()) self->write();
+    });
   }
 
   void pause() { paused_ = true; }
@@ -70,6 +71,19 @@ class TlsConnection::State : public std::enable_shared_from_this<State> {
   void disconnect() {
     stream_.close();
     unsent_.clear();
+  }
+
+  void enqueue(SplitMessage message) {
+    const size_t bytes = message.head.size() + message.tail.size();
+    if (bytes > kMaxMessageBytes) return disconnect();  // As the receiver would.
+    if (!stream_.socket().is_open()) return;
+    const size_t header_bytes = framing_ == Framing::messages ? sizeof(Length) : 0;
+    unsent_bytes_ += header_bytes + bytes;
+    if (unsent_bytes_ > tuning::kMaxUnsentBytesPerConnection) return disconnect();
+    const Length length(bytes);
+    enqueue(Bytes(reinterpret_cast<const char*>(length.data()), header_bytes));
+    enqueue(std::move(message.head));
+    enqueue(std::move(message.tail));
   }
 
   // Small pieces share a record and a system call. Large ones are not copied.
@@ -218,6 +232,7 @@ class TlsConnection::State : public std::enable_shared_from_this<State> {
   std::deque<Bytes> unsent_;
   uint64_t sent_of_first_ = 0;
   bool sending_ = false;
+  bool write_is_posted_ = false;
   uint64_t unsent_bytes_ = 0;
 };
 
@@ -237,7 +252,7 @@ uint32_t TlsConnection::protocol() const { return state_->protocol(); }
 void TlsConnection::start(Callbacks callbacks) { state_->start(std::move(callbacks)); }
 void TlsConnection::send(Bytes message) { state_->send({std::move(message)}); }
 void TlsConnection::encode_and_send(std::move_only_function<SplitMessage()> encode) {
-  state_->send(encode());
+  state_->send_soon(encode());
 }
 void TlsConnection::pause() { state_->pause(); }
 void TlsConnection::resume() { state_->resume(); }

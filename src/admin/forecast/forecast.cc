@@ -18,14 +18,18 @@ constexpr double kMaxOccupancy = 0.92;          // When the pool is full.
 constexpr double kLocalWritesPerSwapOut = 1.3;  // With the journal, and rounding to sectors.
 constexpr double kPoolWritesPerDemotion = 2.6;  // Likewise, for two copies.
 constexpr double kPoolMemoryPerSegment = 400;   // Measured by `sim storm`.
-// A pool node's costs, from `bench fleet` and `bench intake` (journal/460 and 484). They add up to
-// the 2.7 cores that each of eight nodes took for 400 hosts on separate machines (journal/486).
+// A pool node's costs, from `bench fleet` and `bench intake` (journal/460, 484 and 2722). They come
+// within a fifth of what each of eight nodes took for 400 hosts on separate machines
+// (journal/2993).
 constexpr double kCoreSecondsPerPoolRead = 52e-6;
-constexpr double kCoreSecondsPerStoredByte = 3.4e-9;
+constexpr double kCoreSecondsPerStoredByte = 2.0e-9;
 constexpr double kPoolCoresPerHost = 0.02;  // For its catalogs, grants and counters.
 constexpr double kMaxHostsPerPoolNode = 50;
 constexpr double kMaxReadsPerPoolNode = 2 / kCoreSecondsPerPoolRead;  // Half of four threads.
-constexpr double kPoolNodeIntake = 1.2e9;
+// Bytes a second that a node was measured to store (journal/2722), and to copy for repair, whatever
+// its pace allows (journal/2751).
+constexpr double kPoolNodeIntake = 0.75e9;
+constexpr uint64_t kPoolNodeRepairRate = 310 * kMiB;
 constexpr double kSecondsPerDay = 86400;
 
 double real(uint64_t number) { return static_cast<double>(number); }
@@ -105,9 +109,10 @@ void add_rebuild(const Deployment& deployment, Forecast& it) {
   const double survivors = deployment.pool_nodes - 1;
   it.rebuilds =
       survivors >= 2 && it.pool_used <= it.pool_grantable * survivors / deployment.pool_nodes;
+  const uint64_t rate =
+      std::min(copy_bytes_per_second(deployment.pool_node_nvm), kPoolNodeRepairRate);
   it.rebuild_seconds =
-      seconds(tuning::kRepairAfter) + it.pool_used / deployment.pool_nodes / survivors /
-                                          real(copy_bytes_per_second(deployment.pool_node_nvm));
+      seconds(tuning::kRepairAfter) + it.pool_used / deployment.pool_nodes / survivors / real(rate);
 }
 
 void add_pool_load(const Deployment& deployment, Forecast& it) {
@@ -142,6 +147,7 @@ Forecast forecast(const Deployment& deployment) {
   it.host_swapped = it.vm_swapped * host_vms;
   add_admission(deployment, it);
   add_placement(deployment, it);
+  if (deployment.pool_nodes == 0) return it;
   add_rebuild(deployment, it);
   add_pool_load(deployment, it);
   add_pool_memory(deployment, it);

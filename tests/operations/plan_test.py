@@ -42,7 +42,7 @@ class Plan(unittest.TestCase):
         in_pool = (180 * 4144 / 4096 - 160) * 4184 / 4144 * GIB
         self.assertAlmostEqual(found["pool"]["used_bytes"] / (2 * 400 * in_pool), 1)
         self.assertAlmostEqual(found["pool"]["storm_written_bytes_per_second"] / GIB, 100 * 4184 / 4096)
-        copying = found["pool"]["used_bytes"] / 8 / (7 * 384 << 20)
+        copying = found["pool"]["used_bytes"] / 8 / (7 * 310 << 20)
         self.assertAlmostEqual(found["pool"]["rebuild_seconds"], 10 + copying, delta=1)
 
     def test_what_does_not_fit_names_an_overbook_that_would(self):

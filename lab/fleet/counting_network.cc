@@ -109,7 +109,12 @@ std::string CountingNetwork::take_waits() {
     by_kind[request_name(awaited.second)] += time;
     all += time;
   }
-  if (all == 0s) return "had no reply from the pool";
+  for (const auto& [kind, time] : std::exchange(etcd_waits_, {})) {
+    by_node["etcd"] += time;
+    by_kind[kind] += time;
+    all += time;
+  }
+  if (all == 0s) return "had no reply";
   const auto largest = [all](const std::map<std::string, Duration>& parts) {
     const auto& [name, time] =
         *std::ranges::max_element(parts, {}, [](const auto& part) { return part.second; });

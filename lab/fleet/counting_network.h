@@ -28,6 +28,7 @@ class CountingNetwork final : public Network {
 
   // Says which requests it has spent most time waiting for since the last call, measured or not.
   std::string take_waits();
+  void note_etcd_call(const char* kind, Duration took) { etcd_waits_[kind] += took; }
 
   std::function<void(const std::string& address, const Bytes& request)> on_page_read;
 
@@ -49,6 +50,7 @@ class CountingNetwork final : public Network {
   const RunClock& clock_;
   GeneratorFigures& figures_;
   std::map<std::pair<std::string, size_t>, Duration> waits_;  // By the node and the position.
+  std::map<std::string, Duration> etcd_waits_;
   Scope scope_;
 };
 

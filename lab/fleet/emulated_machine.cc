@@ -2,6 +2,7 @@
 
 #include "daemon/files.h"
 #include "daemon/real_machine.h"
+#include "fleet/timed_etcd.h"
 #include "io/linux/key_signer.h"
 #include "io/linux/rollback_marker_file.h"
 #include "registry/names.h"
@@ -27,7 +28,8 @@ Result<> EmulatedMachine::open(const HostConfig& config, const RunClock& clock,
   if (!signer) return fail(signer);
   rollback_marker_ = std::move(*rollback_marker);
   network_ = std::make_unique<CountingNetwork>(std::move(*network), clock, figures);
-  etcd_ = std::move(*etcd);
+  etcd_ = std::make_unique<TimedEtcd>(
+      std::move(*etcd), std::bind_front(&CountingNetwork::note_etcd_call, network_.get()));
   signer_ = std::move(*signer);
   return {};
 }

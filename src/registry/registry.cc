@@ -11,6 +11,7 @@
 #include "format/checksum.h"
 #include "format/plain.h"
 #include "format/serial.h"
+#include "io/yield_budget.h"
 #include "registry/order.h"
 #include "registry/record_json.h"
 #include "registry/tuning.h"
@@ -21,13 +22,16 @@ namespace {
 using Value = KeyValue::Value;
 
 constexpr size_t kReportsNeeded = 2;
+constexpr size_t kRecordsPerPause = 16;
 // An id takes 23 bytes, and a swap of two such parts must stay within KeyValue::kMaxSwapBytes.
 constexpr int kVmsPerSweepPart = 200;
 constexpr size_t kMaxSweepParts = 1024;
 
-// By the rest of their keys.
+// By the rest of their keys. It awaits `pause` between runs of them.
 template <class Record>
-Task<Result<std::map<std::string, Record>>> records_under(KeyValue& etcd, std::string prefix) {
+Task<Result<std::map<std::string, Record>>> records_under(
+    KeyValue& etcd, std::string prefix,
+    std::function<Task<>()> pause = []() -> Task<> { co_return; }) {
   const auto listed = co_await etcd.list(prefix);
   if (!listed) co_return fail(listed);
   etcd.unusable_records.forget_all_under(prefix);
@@ -36,6 +40,7 @@ Task<Result<std::map<std::string, Record>>> records_under(KeyValue& etcd, std::s
     auto record = etcd.unusable_records.note(key, from_json<Record>(key, json));
     if (!record) co_return fail(record);
     records.emplace(key.substr(prefix.size()), std::move(*record));
+    if (records.size() % kRecordsPerPause == 0) co_await pause();
   }
   co_return records;
 }
@@ -611,6 +616,12 @@ Task<Result<pb::DiskRecord>> Registry::disk(std::string name) {
 
 Task<Result<std::map<std::string, pb::DiskRecord>>> Registry::disks() {
   return records_under<pb::DiskRecord>(etcd_, "disks/");
+}
+
+Task<Result<std::map<std::string, pb::DiskRecord>>> Registry::disks_in_turns(Loop& loop) {
+  YieldBudget budget(loop);
+  co_return co_await records_under<pb::DiskRecord>(etcd_, "disks/",
+                                                   [&budget] { return budget.step(); });
 }
 
 Task<Result<std::map<PoolNodeId, pb::DiskRecord>>> Registry::pool_disks() {

@@ -21,6 +21,7 @@
 #include "format/common.pb.h"
 #include "format/registry.pb.h"
 #include "io/key_value.h"
+#include "io/loop.h"
 #include "registry/era.h"
 #include "registry/names.h"
 
@@ -124,6 +125,8 @@ class Registry {
   // An absent record reads as all zeros.
   Task<Result<pb::DiskRecord>> disk(std::string name);
   Task<Result<std::map<std::string, pb::DiskRecord>>> disks();
+  // The same, for a loop that others wait for. A thousand hosts' records take it 0.1 s to parse.
+  Task<Result<std::map<std::string, pb::DiskRecord>>> disks_in_turns(Loop& loop);
   // For an operator who adds a host: no restore of etcd can have forgotten anything of it.
   Task<Result<>> put_new_host(uint32_t host);
   Task<Result<>> put_reservation(OwnerId owner, uint64_t bytes);  // Into its disk's record.

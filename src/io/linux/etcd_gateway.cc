@@ -4,7 +4,9 @@
 
 #include "io/linux/authority_key.h"
 #include "io/linux/tuning.h"
+#include "io/on_worker.h"
 #include "io/patience.h"
+#include "io/yield_budget.h"
 
 namespace tierswap {
 namespace {
@@ -14,6 +16,15 @@ using nlohmann::json;
 constexpr unsigned kHttpOk = 200;
 // An etcd that refuses at once is down, and is not waited for.
 constexpr RetryPolicy kSilentEtcdRetry{.delay = 100ms, .timeout = 0s};
+constexpr size_t kMaxBytesParsedOnLoop = 128 * kKiB;  // About a millisecond's work.
+
+Task<json> parsed(Loop& loop, std::string text) {
+  const bool is_long = text.size() > kMaxBytesParsedOnLoop;
+  auto parse = [text = std::move(text)] {
+    return json::parse(text, nullptr, /*allow_exceptions=*/false);
+  };
+  co_return is_long ? co_await on_worker(loop, std::move(parse)) : parse();
+}
 
 }  // namespace
 
@@ -62,7 +73,7 @@ Task<Result<json>> EtcdGateway::ask_members(const std::string& method, const jso
     const size_t index = (first + tried) % members_.size();
     const HttpAnswer answer = co_await members_[index].client->post("/v3/" + method, request.dump(),
                                                                     timeout + extra_patience_);
-    json reply = json::parse(answer.body, nullptr, /*allow_exceptions=*/false);
+    json reply = co_await parsed(*loop_, answer.body);
     if (answer.status == kHttpOk && reply.is_object()) {
       preferred_member_ = index;
       co_return Result<json>(std::in_place, std::move(reply));
@@ -77,11 +88,13 @@ Task<Result<json>> EtcdGateway::ask_members(const std::string& method, const jso
 }
 
 Task<Result<std::map<std::string, std::string>>> EtcdGateway::range(EtcdRead read) {
-  const Result<json> reply = co_await call(EtcdRead::kMethod, read.to_json(),
-                                           read.is_prefix ? Kind::long_read : Kind::read);
+  Result<json> reply = co_await call(EtcdRead::kMethod, read.to_json(),
+                                     read.is_prefix ? Kind::long_read : Kind::read);
   if (!reply) co_return fail(reply);
   std::map<std::string, std::string> found;
-  for (const json& pair : reply->value("kvs", json::array())) {
+  YieldBudget budget(*loop_);
+  for (const json& pair : (*reply)["kvs"]) {
+    co_await budget.step();
     found.emplace(etcd_bytes_at(pair, "/key").value_or("").erase(0, root_.size()),
                   etcd_bytes_at(pair, "/value").value_or(""));
   }

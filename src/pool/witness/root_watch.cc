@@ -14,7 +14,7 @@ void RootWatch::add_to(pb::LedgerCopy& copy, OwnerId owner) const {
 
 Task<> RootWatch::watch_loop() {
   for (;; co_await loop_.sleep(tuning::kRootWatchInterval)) {
-    const auto disks = co_await registry_.disks();
+    const auto disks = co_await registry_.disks_in_turns(loop_);
     if (!disks) continue;
     for (const auto& [name, record] : *disks) {
       if (const std::optional<uint32_t> host = host_named(name); host && record.has_ledger_head())

@@ -18,7 +18,7 @@ std::string transaction_of(const auto& requests) {
                      fmt::join(requests, R"(},{"request_range":)"));
 }
 
-// The gateway writes no spaces, and keys and values in base64, so braces show the structure. Each
+// The gateway writes keys and values in base64, so braces show the structure. Each
 // part gets the header of the whole, since its own names no member.
 std::vector<std::string> answers_in(std::string_view whole) {
   constexpr std::string_view kOpening = R"({"response_range":{"header":{)";
@@ -76,6 +76,7 @@ Task<> ReadBatcher::call(bool is_list, Batch batch, Promise<> ended) {
                         : post_("/v3/kv/txn", transaction_of(batch.readers | std::views::keys)));
   std::vector<std::string> parts;
   if (whole.status == kHttpOk) {
+    std::erase(whole.body, ' ');  // Some builds of etcd 3.5 write one after each comma.
     parts = is_list ? std::vector{std::move(whole.body)} : answers_in(whole.body);
     if (parts.size() != batch.readers.size())
       whole = {.status = kHttpBadGateway, .body = "etcd's answer does not match its request"};

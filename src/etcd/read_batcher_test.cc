@@ -41,7 +41,7 @@ class BatchedReads : public testing::Test {
     }
     calls[number].answer.set({.status = 200,
                               .body = fmt::format(R"({},"succeeded":true,"responses":[{}]}})",
-                                                  kHeader, fmt::join(parts, ","))});
+                                                  kHeader, fmt::join(parts, ", "))});
   }
 
   static std::string pairs_of(const std::string& key) {

@@ -5,6 +5,15 @@
 #include "host/pager/tuning.h"
 
 namespace tierswap {
+namespace {
+
+// Nothing writes them, so they all lie in the kernel's one page of zeros, which stays in the cache.
+ByteView zeros() {
+  static std::array<char, tuning::kZeroPrefetchBatchPages * kPageSize> bytes;
+  return {bytes.data(), bytes.size()};
+}
+
+}  // namespace
 
 DirectLoader::DirectLoader(Loop& loop, WorkerScope& workers, GuestMemory& memory,
                            const MemoryBackend& backend, Frames& frames, Inbox& inbox,
@@ -148,20 +157,24 @@ void DirectLoader::resume_prefetching() {
     if (prefetch_jobs_ >= jobs_needed) return;
     ++prefetch_jobs_;
   }
-  workers_.post_to_worker([this] { prefetch_next_batch(); });
+  post_prefetch_job();
 }
 
-// Each batch is a job of its own, so that other guests' work gets its turn.
-void DirectLoader::prefetch_next_batch() {
+void DirectLoader::post_prefetch_job() {
+  workers_.post_to_worker([this] { prefetch_batches(tuning::kPrefetchBatchesPerTurn); });
+}
+
+// After these the job queues again, so that other guests' work gets its turn.
+void DirectLoader::prefetch_batches(int batches_left) {
   Batch batch{.began = loop_.now()};
   std::vector<PageNo> pages;
   bool is_out_of_frames = false;
   {
     const std::scoped_lock lock(mutex_);
     const int64_t room = frames_.vacant() - reserved_frames_.load();
-    while (!to_prefetch_.empty() &&
-           std::ssize(pages) < std::min(room, tuning::kPrefetchBatchPages)) {
-      pages.push_back(to_prefetch_.front());
+    for (int64_t saved = 0; !to_prefetch_.empty() && saved < tuning::kPrefetchBatchPages &&
+                            std::ssize(pages) < std::min(room, tuning::kZeroPrefetchBatchPages);) {
+      saved += memory_.is_saved(pages.emplace_back(to_prefetch_.front()));
       to_prefetch_.pop_front();
     }
     if (pages.empty()) --prefetch_jobs_;
@@ -170,12 +183,16 @@ void DirectLoader::prefetch_next_batch() {
   if (is_out_of_frames) inbox_.post({}, true);
   if (pages.empty()) return;
   resume_prefetching();
+  batch.needs.reserve(pages.size());
+  batch.copies.reserve(pages.size());
   for (const PageNo page : pages) {
     if (may_prefetch(page)) try_add(batch, page, Need::prefetch);
   }
   load(
       std::move(batch), [] {},
-      [this] { workers_.post_to_worker([this] { prefetch_next_batch(); }); });
+      [this, batches_left] {
+        batches_left > 1 ? prefetch_batches(batches_left - 1) : post_prefetch_job();
+      });
 }
 
 uint32_t DirectLoader::queued_prefetches() const {
@@ -232,16 +249,23 @@ void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& repor
   const bool serves_fault = !readable.empty() && batch.needs[readable[0]] != Need::prefetch;
   if (serves_fault) memory_.stamp(FaultStep::unpack);
   std::ranges::sort(readable, {}, [&](size_t i) { return batch.copies[i].page; });
-  const auto bytes = std::make_unique_for_overwrite<char[]>(readable.size() * kPageSize);
+  const auto has_bytes = [](const PageCopy& copy) {
+    return copy.version != Version::none || (copy.contents && !copy.contents->is_zero());
+  };
+  const bool needs_buffer =
+      readable.size() * kPageSize > zeros().size() || std::ranges::any_of(batch.copies, has_bytes);
+  const auto bytes =
+      std::make_unique_for_overwrite<char[]>(needs_buffer ? readable.size() * kPageSize : 0);
   const auto page_at = [&](size_t at) {
     return std::span<char, kPageSize>(&bytes[at * kPageSize], kPageSize);
   };
   for (size_t at = 0, run_start = 0; at < readable.size(); ++at) {
     const PageCopy& copy = batch.copies[readable[at]];
     // NOLINTNEXTLINE(*-optional-access)
-    ensure(unpack(copy.contents->bytes, page_at(at)), "a packed page unpacks");
+    ensure(!needs_buffer || unpack(copy.contents->bytes, page_at(at)), "a packed page unpacks");
     if (at + 1 < readable.size() && batch.copies[readable[at + 1]].page == copy.page + 1) continue;
-    const ByteView run(page_at(run_start).data(), (at + 1 - run_start) * kPageSize);
+    const ByteView run(needs_buffer ? page_at(run_start).data() : zeros().data(),
+                       (at + 1 - run_start) * kPageSize);
     if (serves_fault && run_start == 0) memory_.stamp(FaultStep::install);
     const Result<> installed = memory_.install(batch.copies[readable[run_start]].page, run);
     if (!installed) return reports.push_back(installed.error());
@@ -249,7 +273,10 @@ void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& repor
   }
   if (serves_fault) memory_.stamp(FaultStep::installed);
   const Duration took = loop_.now() - batch.began;
-  prefetch_price_.note_work(readable.size(), took);
+  reports.reserve(batch.copies.size());
+  // The price goes by how long the usual batch takes, so a longer one counts as several.
+  const int64_t usual_batches = divide_up(batch.copies.size(), tuning::kPrefetchBatchPages);
+  prefetch_price_.note_work(readable.size(), took / usual_batches);
   for (size_t at = 0; at < readable.size(); ++at) {
     const PageCopy& copy = batch.copies[readable[at]];
     Origin origin{copy.version};

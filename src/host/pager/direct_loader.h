@@ -52,7 +52,8 @@ class DirectLoader final : public GuestMemory::Observer {
   PageCopy locate(PageNo saved) const;
   bool try_add(Batch& batch, PageNo page, Need need);
   void prefetch(std::span<const PageNo> pages, Batch& beside);
-  void prefetch_next_batch();
+  void post_prefetch_job();
+  void prefetch_batches(int batches_left);
   void load(Batch batch, Callback meanwhile, Callback then);
   void read(Batch& batch, Callback meanwhile);
   void install(const Batch& batch, std::vector<Inbox::Report>& reports);

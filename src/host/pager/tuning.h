@@ -99,8 +99,12 @@ constexpr Duration kMaxReadTimeAfterAnnouncing = 30us;
 constexpr size_t kMaxQueuedPrefetchPages = 1024;
 // Up to this many are loaded by the fault thread itself, together with the fault.
 constexpr size_t kMaxPrefetchPagesWithFault = 3;
-// A worker loads this many at a time. A fault on one of them waits for them all.
+// A worker loads this many stored pages at a time. A fault on one of them waits for them all. With
+// pages of zeros, which need no read, a batch may have the second number.
 constexpr int64_t kPrefetchBatchPages = 16;
+constexpr int64_t kZeroPrefetchBatchPages = 64;
+// A worker loads so many batches in a row. To queue again wakes another worker, mostly for nothing.
+constexpr int kPrefetchBatchesPerTurn = 4;
 // A guest gets another worker for each this many queued prefetches, up to a limit.
 constexpr size_t kPrefetchPagesPerJob = 96;
 constexpr size_t kMaxPrefetchJobs = 2;

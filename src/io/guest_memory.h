@@ -105,6 +105,9 @@ class GuestMemory {
   // in the swap space". A hole without it is zeros, whatever the swap space holds.
   virtual bool is_saved(PageNo page) const = 0;
   virtual void set_saved(PageNo page, bool saved) = 0;
+  virtual void clear_saved(PageRange pages) {
+    for (PageNo page = pages.first; page < pages.end(); ++page) set_saved(page, false);
+  }
   // The version as which a page was last saved, or none. See host/pager/page_versions.h.
   virtual Version noted_version(PageNo page) const = 0;
   virtual void note_version(PageNo page, Version version) = 0;

@@ -82,11 +82,10 @@ void Frames::resize_window(uint32_t frames) {
 
 void Frames::adopt(PageRange pages) {
   vacant_ -= pages.count;
-  for (PageNo page = pages.first; page < pages.end(); ++page) {
-    memory_.set_saved(page, false);
-    states_[page].store(PageState::resident, std::memory_order_relaxed);
-    huge_ranges_.on_resident(page);
-  }
+  memory_.clear_saved(pages);
+  huge_ranges_.on_resident(pages);
+  for (auto& state : std::span(&states_[pages.first], pages.count))
+    state.store(PageState::resident, std::memory_order_relaxed);
 }
 
 void Frames::rank_adopted(PageNo page) {

@@ -1,5 +1,6 @@
 #include "host/pager/huge_ranges.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "host/pager/tuning.h"
@@ -11,6 +12,14 @@ HugeRanges::HugeRanges(uint32_t pages, uint32_t range_pages)
       ranges_(pages / range_pages_ + 1) {}
 
 void HugeRanges::on_resident(PageNo page) { ++ranges_[page / range_pages_].resident; }
+
+void HugeRanges::on_resident(PageRange pages) {
+  for (uint32_t number = pages.first / range_pages_; pages.count > 0; ++number) {
+    const uint32_t count = std::min(pages.count, range_pages_ - pages.first % range_pages_);
+    ranges_[number].resident += count;
+    pages = {pages.first + count, pages.count - count};
+  }
+}
 
 void HugeRanges::on_not_resident(PageNo page) {
   Range& range = ranges_[page / range_pages_];

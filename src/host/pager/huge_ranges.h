@@ -17,6 +17,7 @@ class HugeRanges {
   HugeRanges(uint32_t pages, uint32_t range_pages);
 
   void on_resident(PageNo page);
+  void on_resident(PageRange pages);
   void on_not_resident(PageNo page);
   // Its range is in small pages now, or is about to be.
   void on_split(PageNo page);

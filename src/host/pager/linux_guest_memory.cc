@@ -28,6 +28,16 @@ void for_each_part(PageRange pages, auto visit) {
     visit(PageRange{first, std::min(range_around(first).end(), pages.end()) - first});
 }
 
+// Calls `visit` with the first page of each word of flags that the pages have, and with their bits
+// in it.
+void for_each_word(PageRange pages, auto visit) {
+  for (PageNo page = pages.first; page < pages.end();) {
+    const uint32_t count = std::min(64 - page % 64, pages.end() - page);
+    visit(page - page % 64, UINT64_MAX >> (64 - count) << page % 64);
+    page += count;
+  }
+}
+
 pid_t process_of(const LinuxGuestMemory::Link& link) {
   if (link.process != 0) return link.process;
   ucred peer{};
@@ -478,13 +488,10 @@ std::atomic_ref<uint64_t> LinuxGuestMemory::word(uint64_t Flags::* flag, PageNo 
 }
 
 void LinuxGuestMemory::set_may_be_present(PageRange pages, bool value) const {
-  for (PageNo page = pages.first; page < pages.end();) {
-    const uint32_t count = std::min(64 - page % 64, pages.end() - page);
-    const uint64_t bits = UINT64_MAX >> (64 - count) << page % 64;
-    const std::atomic_ref flags = word(&Flags::may_be_present, page);
+  for_each_word(pages, [&](PageNo first, uint64_t bits) {
+    const std::atomic_ref flags = word(&Flags::may_be_present, first);
     value ? flags.fetch_or(bits) : flags.fetch_and(~bits);
-    page += count;
-  }
+  });
 }
 
 bool LinuxGuestMemory::is_saved(PageNo page) const {
@@ -496,6 +503,13 @@ void LinuxGuestMemory::set_saved(PageNo page, bool saved) {
   if (has_file_of_versions_)
     state().version_sum.expect_change(page, noted_version(page), saved_flags());
   word(&Flags::saved, page) ^= bit_of(page);
+}
+
+void LinuxGuestMemory::clear_saved(PageRange pages) {
+  for_each_word(pages, [this](PageNo first, uint64_t bits) {
+    for (bits &= word(&Flags::saved, first); bits != 0; bits &= bits - 1)
+      set_saved(first + std::countr_zero(bits), false);
+  });
 }
 
 void LinuxGuestMemory::note_limit(uint32_t pages) {

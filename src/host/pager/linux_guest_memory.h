@@ -77,6 +77,7 @@ class LinuxGuestMemory final : public GuestMemory {
   bool split(PageRange range) override;
   bool is_saved(PageNo page) const override;
   void set_saved(PageNo page, bool saved) override;
+  void clear_saved(PageRange pages) override;
   Version noted_version(PageNo page) const override { return version(page).load(); }
   void note_version(PageNo page, Version noted) override;
   bool has_all_versions() const override { return std::atomic_ref(state().has_all_versions) != 0; }

@@ -11,6 +11,7 @@
 
 #include "base/address.h"
 #include "daemon/files.h"
+#include "daemon/memory_keeper.h"
 #include "daemon/process.h"
 
 namespace tierswap {
@@ -60,9 +61,10 @@ bool Predecessor::may_hold_device(const std::filesystem::path& device) const {
 
 Result<Fd> Predecessor::replace() const {
   become_main_process();
+  ask_for_memory_keeper(lock_file_.parent_path());
   if (::syscall(SYS_pidfd_send_signal, process_.get(), SIGKILL, nullptr, 0) != 0 && errno != ESRCH)
     return fail_errno("cannot end the running daemon");
-  // The kernel frees a process's memory before its locks, which takes long for a large DRAM tier.
+  // Without a keeper, that takes as long as the kernel needs to free its memory.
   pollfd ended{.fd = process_.get(), .events = POLLIN};
   if (TEMP_FAILURE_RETRY(::poll(&ended, 1, -1)) < 0)
     return fail_errno("cannot wait for the running daemon to end");

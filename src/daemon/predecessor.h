@@ -1,5 +1,5 @@
 // The running daemon of a node, for a process that is to replace it. Daemons are crash-only, so it
-// is simply killed. It takes no part in that, and may be of any release.
+// is simply killed. It need take no part in that, and may be of any release.
 #pragma once
 
 #include <filesystem>

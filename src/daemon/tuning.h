@@ -13,6 +13,10 @@ constexpr Duration kLockWaitTimeout = 3s;
 constexpr Duration kLockPollInterval = 2ms;  // It adds to the time that a restart takes.
 // For systemd to take note of a new main process. The old one serves meanwhile.
 constexpr Duration kServiceManagerTimeout = 30s;
+// For the old one to start its memory keeper. It serves meanwhile, but its journal grows.
+constexpr Duration kMemoryKeeperTimeout = 200ms;
+// A keeper ends after this long if its daemon has not been killed after all.
+constexpr Duration kMemoryKeeperLifetime = 10s;
 
 // A host that restarts keeps its guests waiting this long for the lookup of its own name. It then
 // serves them, and tries its ports again at intervals.

@@ -1,5 +1,6 @@
 """`tierswap host --replace`: a new daemon takes the place of a running one, and no page changes."""
 
+import contextlib
 import itertools
 import os
 import random
@@ -11,6 +12,7 @@ import threading
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from tests.harness.cluster import Cluster
 from tests.harness.memory_guest import MemoryGuest
@@ -81,6 +83,23 @@ class Replacement(unittest.TestCase):
             self.cluster.restart(HOST, extra=["--replace"])
             wait_until(lambda old=old: not is_running(old), "the old daemon to end")
             self.await_progress()
+
+    def start_memory_keeper(self) -> int | None:
+        """As a successor does. None if the keeper has not closed the daemon's files yet, or has given up waiting."""
+        with socket.socket(socket.AF_UNIX) as successor:
+            successor.connect(str(self.cluster.node(HOST).configured_path("runtime") / "reload"))
+            self.assertEqual(successor.recv(1), b"")
+        for child in Path(f"/proc/{self.daemon()}/task/{self.daemon()}/children").read_text().split():
+            with contextlib.suppress(FileNotFoundError):
+                if os.listdir(f"/proc/{child}/fd") == ["0"]:
+                    return int(child)
+        return None
+
+    def test_a_memory_keeper_holds_no_file_and_ends_with_its_daemon(self) -> None:
+        keeper = wait_until(self.start_memory_keeper, "a keeper")
+        self.await_progress()
+        self.cluster.crash(HOST)
+        wait_until(lambda: not is_running(keeper), "the keeper to end")
 
     def test_either_daemon_may_be_killed_at_any_point(self) -> None:
         for delay_s, kills_old in itertools.product((0, 0.02, 0.04, 0.08, 0.16), (False, True)):

@@ -1,10 +1,10 @@
 """Reports how long guests wait while the daemon of a full Kestrel host is replaced, and while it is restarted.
 
-    python3 -m tests.measurements.restart_rows [--vms 30] [--gib 6] [--guests 10]
+    python3 -m tests.measurements.restart_rows [--vms 30] [--gib 6] [--guests 10] [--held 10] [--only-replace]
 
-Swap disks give the host its index, as in full_index_rows.py. Memory guests of 16 GiB each hold 10 GiB, which a new daemon
-must adopt. They all map the same pages, so they only ask to free one that they lack, but the host admits only as many as
-its DRAM could hold. A small guest swaps and checks its pages throughout. It needs 16 GiB of TMPDIR on a real disk.
+Swap disks give the host its index, as in full_index_rows.py. Memory guests of 16 GiB each hold `--held` GiB, which a new
+daemon must adopt. They all map the same pages, so they only ask to free one that they lack, but the host admits only as
+many as its DRAM could hold. A small guest swaps and checks its pages throughout. It needs 16 GiB of TMPDIR.
 """
 
 import argparse
@@ -24,17 +24,17 @@ from tests.measurements.full_index_rows import HOST, allow_large_index, answers,
 GIB = 2**30
 
 
-def scattered_memory() -> int:
-    """Ten of every sixteen pages are present."""
+def scattered_memory(held: int) -> int:
+    """So many of every sixteen pages are present."""
     memory = sealed_memfd(16 * GIB)
     for offset in range(0, 16 * GIB, 16 * PAGE):
-        os.pwrite(memory, bytes(10 * PAGE), offset)
+        os.pwrite(memory, bytes(held * PAGE), offset)
     return memory
 
 
-def large_guest(cluster: Cluster, name: str, memory: int) -> Callable[[], None]:
-    cluster.add_vm(name, size="16GiB", quota="6GiB")
-    guest = MemoryGuest(cluster.vm(name)["memory_socket"], 16 * GIB // PAGE, 11 * GIB // PAGE, memory=memory)
+def large_guest(cluster: Cluster, name: str, memory: int, held: int) -> Callable[[], None]:
+    cluster.add_vm(name, size="16GiB", quota=f"{16 - held}GiB")
+    guest = MemoryGuest(cluster.vm(name)["memory_socket"], 16 * GIB // PAGE, (held + 1) * GIB // PAGE, memory=memory)
     wait_until(lambda: guest.admitted or guest.stopped, "the host to answer")
     assert not guest.stopped, guest.stopped
     return lambda: guest.free(guest.pages - 1)
@@ -85,17 +85,19 @@ def main() -> None:
     parser.add_argument("--vms", type=int, default=30)
     parser.add_argument("--gib", type=int, default=6)
     parser.add_argument("--guests", type=int, default=10)
+    parser.add_argument("--held", type=int, default=10)
+    parser.add_argument("--only-replace", action="store_true")
     options = parser.parse_args()
     with Cluster(etcd_nodes=1, host_nvm="16GiB", overbook=1000) as cluster:
         allow_large_index(cluster)
         uris = [cluster.add_vm(f"vm{vm}", size="16GiB", quota=f"{options.gib}GiB") for vm in range(options.vms)]
         fill(uris, options.gib)
-        memory = scattered_memory()
-        accesses = [small_guest(cluster)] + [large_guest(cluster, f"guest{vm}", memory) for vm in range(options.guests)]
+        memory = scattered_memory(options.held)
+        accesses = [small_guest(cluster)] + [large_guest(cluster, f"guest{vm}", memory, options.held) for vm in range(options.guests)]
         for access in accesses:
             access()
         print("| | Seconds until healthy | The small guest's longest wait, ms | The large ones', ms |\n|---|---|---|---|")
-        for replaces in (False, True) * 3:
+        for replaces in ((True,) if options.only_replace else (False, True)) * 3:
             measure(cluster, accesses, replaces)
         assert all(answers(uri, options.gib * GIB - PAGE) for uri in uris)
 

@@ -1,14 +1,17 @@
 #include "host/daemon/shard_thread.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
 #include "base/size.h"
 #include "daemon/files.h"
+#include "daemon/memory_keeper.h"
 #include "host/daemon/tuning.h"
 #include "host/shard/stored_index.h"
 #include "io/linux/cores.h"
 #include "registry/names.h"
+#include "registry/registry.h"
 
 namespace tierswap {
 namespace {
@@ -27,10 +30,20 @@ size_t io_threads() {
   return cores < 8 ? 1 : 2;
 }
 
+// It never shrinks. Once there are threads, each doubling would hold up the loop for an RCU grace
+// period, just while guests wait to attach.
+void widen_descriptor_table() {
+  const int places = std::min(tuning::kUsualDescriptors, ::getdtablesize());
+  const Fd last(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, places - 1));
+}
+
 Task<> stop_after(Task<Result<>> task, Result<>& result, LinuxLoop& loop) {
   result = co_await task;
   loop.stop();
 }
+
+// The connection stays open, so guests do not wait for its handshake. The answer is not used.
+Task<> connect_to_etcd(KeyValue& etcd) { std::ignore = co_await Registry(etcd).roster(); }
 
 std::function<void(uint64_t)> saving_to(const NumberFile& file) {
   return [file](uint64_t number) {
@@ -41,7 +54,9 @@ std::function<void(uint64_t)> saving_to(const NumberFile& file) {
 }  // namespace
 
 ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, HypervisorGroup guests)
-    : control_(control), config_(config), sockets_(loop_, config, guests) {}
+    : control_(control), config_(config), sockets_(loop_, config, guests) {
+  widen_descriptor_table();
+}
 
 Result<> ShardThread::open_machine(bool is_nvm_in_use) {
   auto real = RealMachine::open(loop_, config_, host_name(config_.id), io_threads(), is_nvm_in_use);
@@ -60,6 +75,7 @@ Result<> ShardThread::run_to_end(Task<Result<>> task) {
 
 Result<> ShardThread::follow_running_daemon(const ShardOptions& options) {
   if (const Result<> opened = open_machine(/*is_nvm_in_use=*/true); !opened) return opened;
+  jobs_.spawn(connect_to_etcd(real_.machine().etcd));
   for (int attempt = 1;; ++attempt) {
     preloaded_ = std::make_shared<StoredIndex>(real_.machine(), options);
     const Result<> followed = run_to_end(preloaded_->follow(options.secret));
@@ -76,6 +92,11 @@ Result<> ShardThread::take_over_disk() {
     preloaded_.reset();
   }
   return {};
+}
+
+void ShardThread::start(ShardOptions options) {
+  thread_ = std::thread(&ShardThread::run, this, std::move(options));
+  awaiting_successor_.spawn(offer_memory_keeper(control_, config_.runtime));
 }
 
 // Nothing posted to the loop runs before the shard exists.

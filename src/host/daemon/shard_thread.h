@@ -19,9 +19,7 @@ class ShardThread {
   // block, and run the shard's loop on the caller's thread.
   Result<> follow_running_daemon(const ShardOptions& options);
   Result<> take_over_disk();
-  void start(ShardOptions options) {
-    thread_ = std::thread(&ShardThread::run, this, std::move(options));
-  }
+  void start(ShardOptions options);
 
   // Ends when the shard serves. A shard that cannot start halts the process.
   Future<> serving() const { return serving_.future(); }
@@ -75,6 +73,7 @@ class ShardThread {
   std::map<uint64_t, Promise<pb::ShardStatus>> status_callers_;  // By ticket.
   uint64_t last_ticket_ = 0;
   bool is_asking_ = false;
+  Scope awaiting_successor_;
 
   // Used only by the shard's thread.
   LinuxLoop loop_;

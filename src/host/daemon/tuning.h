@@ -86,6 +86,8 @@ constexpr uint64_t kDescriptorsPerHost = 256;
 // A VM's sockets are made only while this many descriptors are free. So a host that restarts under
 // a lower limit can still reach its peers, and take the commands that remove VMs.
 constexpr size_t kSpareDescriptors = 64;
+// The table of descriptors starts with so many places, of 8 bytes each. A guest takes about 20.
+constexpr int kUsualDescriptors = 4096;
 
 // How often a host writes its address to etcd, and how soon it tries again after a failure. The
 // first bounds how long an etcd that has lost its data stays unaware of the host.

@@ -4,12 +4,14 @@
 
 Swap disks give the host its index, as in full_index_rows.py. Memory guests of 16 GiB each hold `--held` GiB, which a new
 daemon must adopt. They all map the same pages, so they only ask to free one that they lack, but the host admits only as
-many as its DRAM could hold. A small guest swaps and checks its pages throughout. It needs 16 GiB of TMPDIR.
+many as its DRAM could hold. A small guest swaps and checks its pages throughout, and QEMU reads a swap disk.
+It needs 16 GiB of TMPDIR.
 """
 
 import argparse
 import os
 import random
+import subprocess
 import threading
 import time
 from collections.abc import Callable
@@ -53,6 +55,20 @@ def small_guest(cluster: Cluster) -> Callable[[], None]:
     return change_next_page
 
 
+def disk_guest(uri: str) -> Callable[[], None]:
+    """QEMU's own client, which ends with this process."""
+    options = f"driver=nbd,server.type=unix,server.path={uri.partition('socket=')[2]},reconnect-delay=600"
+    qemu = subprocess.Popen(["qemu-io", "--image-opts", options], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+    def read_first_page() -> None:
+        assert qemu.stdin and qemu.stdout
+        print("read -P 0x78 0 4k", file=qemu.stdin, flush=True)
+        assert "read 4096/4096" in qemu.stdout.readline()
+        qemu.stdout.readline()
+
+    return read_first_page
+
+
 def longest_wait(access: Callable[[], None], done: threading.Event) -> float:
     longest = 0.0
     while not done.wait(0.005):
@@ -76,8 +92,8 @@ def measure(cluster: Cluster, accesses: list[Callable[[], None]], replaces: bool
         took = time.monotonic() - began
         time.sleep(8)  # The new daemon ranks the guests' pages in the background.
         done.set()
-    small, *large = (wait.result() * 1000 for wait in waits)
-    print_row("Replacing" if replaces else "Restarting", f"{took:.1f}", f"{small:.0f}", f"{max(large):.0f}")
+    disk, small, *large = (wait.result() * 1000 for wait in waits)
+    print_row("Replacing" if replaces else "Restarting", f"{took:.1f}", f"{disk:.0f}", f"{small:.0f}", f"{max(large):.0f}")
 
 
 def main() -> None:
@@ -93,10 +109,11 @@ def main() -> None:
         uris = [cluster.add_vm(f"vm{vm}", size="16GiB", quota=f"{options.gib}GiB") for vm in range(options.vms)]
         fill(uris, options.gib)
         memory = scattered_memory(options.held)
-        accesses = [small_guest(cluster)] + [large_guest(cluster, f"guest{vm}", memory, options.held) for vm in range(options.guests)]
+        accesses = [disk_guest(uris[0]), small_guest(cluster)]
+        accesses += [large_guest(cluster, f"guest{vm}", memory, options.held) for vm in range(options.guests)]
         for access in accesses:
             access()
-        print("| | Seconds until healthy | The small guest's longest wait, ms | The large ones', ms |\n|---|---|---|---|")
+        print("| | Seconds until healthy | A disk's longest wait, ms | The small guest's | The large ones' |\n|---|---|---|---|---|")
         for replaces in ((True,) if options.only_replace else (False, True)) * 3:
             measure(cluster, accesses, replaces)
         assert all(answers(uri, options.gib * GIB - PAGE) for uri in uris)

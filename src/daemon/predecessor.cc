@@ -2,8 +2,10 @@
 
 #include <fmt/core.h>
 #include <poll.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <csignal>
@@ -13,6 +15,7 @@
 #include "daemon/files.h"
 #include "daemon/memory_keeper.h"
 #include "daemon/process.h"
+#include "io/linux/folder.h"
 
 namespace tierswap {
 namespace {
@@ -26,6 +29,17 @@ dev_t number_of(const std::filesystem::path& device) {
   return about.st_rdev;
 }
 
+// Empty unless it is a Unix socket that listens.
+std::string path_of_listener(const Fd& socket) {
+  int listens = 0;
+  socklen_t length = sizeof listens;
+  ::getsockopt(socket.get(), SOL_SOCKET, SO_ACCEPTCONN, &listens, &length);
+  sockaddr_un address{};
+  length = sizeof address - 1;
+  ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &length);
+  return listens != 0 && address.sun_family == AF_UNIX ? address.sun_path : "";
+}
+
 }  // namespace
 
 void note_holdings(const StorageConfig& config) {
@@ -36,7 +50,7 @@ void note_holdings(const StorageConfig& config) {
 Result<Predecessor> Predecessor::find(const std::filesystem::path& runtime) {
   Predecessor found;
   found.lock_file_ = node_lock(runtime);
-  const pid_t holder = lock_holder(found.lock_file_);
+  const pid_t holder = found.pid_ = lock_holder(found.lock_file_);
   found.process_ = Fd(static_cast<int>(::syscall(SYS_pidfd_open, holder, 0)));
   std::ifstream note(runtime / kHoldingsFile);
   if (pid_t writer = 0; note >> writer && writer == holder) {
@@ -57,6 +71,20 @@ bool Predecessor::may_hold_port(const std::string& address) const {
 
 bool Predecessor::may_hold_device(const std::filesystem::path& device) const {
   return !holdings_ || holdings_->device == number_of(device);
+}
+
+std::map<std::string, Fd> Predecessor::share_listeners(std::string_view extension) const {
+  std::map<std::string, Fd> listeners;
+  const auto descriptors = list_folder(fmt::format("/proc/{}/fd", pid_));
+  if (!descriptors) return listeners;
+  for (const std::filesystem::path& descriptor : *descriptors) {
+    if (std::error_code ignored; !std::filesystem::is_socket(descriptor, ignored)) continue;
+    Fd socket(static_cast<int>(
+        ::syscall(SYS_pidfd_getfd, process_.get(), std::stoi(descriptor.filename()), 0)));
+    if (const std::string path = path_of_listener(socket); path.ends_with(extension))
+      listeners.emplace(path, std::move(socket));
+  }
+  return listeners;
 }
 
 Result<Fd> Predecessor::replace() const {

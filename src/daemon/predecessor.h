@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 
 #include "daemon/config.h"
 #include "io/linux/fd.h"
@@ -23,6 +24,10 @@ class Predecessor {
   bool may_hold_port(const std::string& address) const;
   bool may_hold_device(const std::filesystem::path& device) const;
 
+  // Its listening Unix sockets whose paths have this extension, by path. While this process has
+  // them, their callers wait and are not refused. None unless it may trace the other.
+  std::map<std::string, Fd> share_listeners(std::string_view extension) const;
+
   // Makes this the main process of its systemd service, if it has one. Then it kills the other,
   // waits for its end however long that takes, and returns the folder's lock.
   Result<Fd> replace() const;
@@ -35,6 +40,7 @@ class Predecessor {
 
   std::optional<Holdings> holdings_;
   std::filesystem::path lock_file_;
+  pid_t pid_ = 0;
   Fd process_;  // A pidfd, since the number could pass to another process.
 };
 

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from tests.harness.cluster import Cluster
 from tests.harness.memory_guest import MemoryGuest
-from tests.harness.nbd_client import PAGE, NbdClient
+from tests.harness.nbd_client import PAGE, NbdClient, connect
 from tests.harness.processes import PATIENCE_S, is_running, wait_until
 
 HOST, PAGES = "host/0", 12288
@@ -83,6 +83,21 @@ class Replacement(unittest.TestCase):
             self.cluster.restart(HOST, extra=["--replace"])
             wait_until(lambda old=old: not is_running(old), "the old daemon to end")
             self.await_progress()
+
+    def stop_daemon(self) -> bool:
+        self.cluster.signal(HOST, signal.SIGSTOP)
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            return all("\nState:\tT" in file.read_text() for file in Path(f"/proc/{self.daemon()}/task").glob("*/status"))
+        return False
+
+    @unittest.skipUnless(os.geteuid() == 0, "the new daemon may have no right to trace the old one")
+    def test_a_client_that_the_old_daemon_has_not_accepted_is_served_by_the_new_one(self) -> None:
+        wait_until(self.stop_daemon, "each of its threads to stop")
+        with connect(self.disk) as waiting:
+            old = self.daemon()
+            self.cluster.restart(HOST, extra=["--replace"])
+            self.assertEqual(waiting.recv(8, socket.MSG_WAITALL), b"NBDMAGIC")
+        wait_until(lambda: not is_running(old), "the old daemon to end")
 
     def start_memory_keeper(self) -> int | None:
         """As a successor does. None if the keeper has not closed the daemon's files yet, or has given up waiting."""

@@ -7,6 +7,7 @@
 #include "base/size.h"
 #include "daemon/files.h"
 #include "daemon/memory_keeper.h"
+#include "daemon/predecessor.h"
 #include "host/daemon/tuning.h"
 #include "host/shard/stored_index.h"
 #include "io/linux/cores.h"
@@ -79,9 +80,13 @@ Result<> ShardThread::follow_running_daemon(const ShardOptions& options) {
   for (int attempt = 1;; ++attempt) {
     preloaded_ = std::make_shared<StoredIndex>(real_.machine(), options);
     const Result<> followed = run_to_end(preloaded_->follow(options.secret));
+    if (followed) break;
     if (!failed_with(followed, Code::conflict) || attempt == tuning::kMaxFollowingAttempts)
       return followed;
   }
+  if (const Result<Predecessor> running = Predecessor::find(config_.runtime))
+    sockets_.set_former_listeners(running->share_listeners(".nbd"));
+  return {};
 }
 
 Result<> ShardThread::take_over_disk() {
@@ -127,6 +132,7 @@ Task<> ShardThread::serve(OwnerId owner) {
   if (const Result<> started = co_await shard_->start(); !started) {
     co_await loop_.halt(started.error().message);
   }
+  sockets_.set_former_listeners({});
   sockets_.remove_stale_files(owner);
   control_.post_from_any_thread([this] {
     is_serving_ = true;

@@ -251,6 +251,8 @@ Result<VmSockets::FrontEnds> VmSockets::open_front_ends(const VmBackends& vm,
     if (shared) shared = guests_.share(file, HypervisorGroup::kReadWrite);
   }
   if (!shared) return fail(shared);
+  if (auto former = former_listeners_.extract(paths.nbd()))
+    (*disk)->take_clients_of(std::move(former.mapped()));
   return FrontEnds{std::move(mode), std::move(*disk), std::move(*memory)};
 }
 

@@ -46,6 +46,12 @@ class VmSockets {
   VmSockets(LinuxLoop& loop, const HostConfig& config, HypervisorGroup guests)
       : loop_(loop), config_(config), guests_(guests) {}
 
+  // QEMU sleeps for a second when its disk refuses a connection. So a daemon that replaces another
+  // keeps that one's listening sockets, by their paths, until it has opened its VMs.
+  void set_former_listeners(std::map<std::string, Fd> listeners) {
+    former_listeners_ = std::move(listeners);
+  }
+
   void open(const VmBackends& vm);
   // Hangs up on the VM's clients, stops its guest and removes its files. May be repeated.
   void close(const std::string& vm);
@@ -90,6 +96,7 @@ class VmSockets {
   const HostConfig& config_;
   HypervisorGroup guests_;
   nbd::BorrowedBytes borrowed_ = 0;
+  std::map<std::string, Fd> former_listeners_;
   std::map<std::string, Entry> vms_;
   std::map<std::string, FrontEnds> closing_;
 };

@@ -50,6 +50,8 @@ class Export final : public NbdExport {
     thread_.join();
   }
 
+  void take_clients_of(Fd listener) override { scope_->spawn(drain(std::move(listener))); }
+
   bool try_stop() override {
     if (scope_) loop_.stop();
     scope_.reset();
@@ -63,13 +65,23 @@ class Export final : public NbdExport {
 
  private:
   Task<> accept_loop() {
-    while (true) {
-      Fd client = co_await listener_->accept();
-      const std::optional<ClientProcess> process = ClientProcess::of(client);
-      if (process && (connections_ < kMaxSessions || co_await make_room(*process))) {
-        scope_->spawn(serve({*process, std::make_shared<Fd>(std::move(client))}));
-      }
+    while (true) co_await admit(co_await listener_->accept());
+  }
+
+  // Its path leads to this export's own socket by now, so no more clients come.
+  Task<> drain(Fd listener) {
+    for (;;) {
+      co_await shard_.yield();  // The VM may still be being opened.
+      Fd client(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (!client) co_return;
+      co_await admit(std::move(client));
     }
+  }
+
+  Task<> admit(Fd client) {
+    const std::optional<ClientProcess> process = ClientProcess::of(client);
+    if (process && (connections_ < kMaxSessions || co_await make_room(*process)))
+      scope_->spawn(serve({*process, std::make_shared<Fd>(std::move(client))}));
   }
 
   // Waits for the session of a client that has hung up. Otherwise it closes a connection that is

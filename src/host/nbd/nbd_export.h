@@ -11,6 +11,7 @@
 #include "host/nbd/budget.h"
 #include "host/swap/backend.h"
 #include "host/swap/vm_mode.h"
+#include "io/linux/fd.h"
 #include "io/linux/linux_loop.h"
 
 namespace tierswap {
@@ -32,6 +33,9 @@ class NbdExport {
                                                  const std::filesystem::path& socket,
                                                  Duration write_timeout);
   virtual ~NbdExport() = default;
+
+  // Serves the clients that are waiting at the last daemon's socket, which must not block.
+  virtual void take_clients_of(Fd listener) = 0;
 
   // The destructor waits for other threads, which a hung drive can hold up for good. This stops the
   // serving of clients, and is true once there is none to wait for. Then destroy the export.

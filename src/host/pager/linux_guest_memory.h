@@ -12,6 +12,7 @@
 #include <mutex>
 
 #include "attach/memfd.h"
+#include "attach/page_flags.h"
 #include "attach/protocol.h"
 #include "attach/userfaultfd.h"
 #include "base/zeroed_array.h"
@@ -122,12 +123,7 @@ class LinuxGuestMemory final : public GuestMemory {
     VersionSum version_sum;  // Only while the versions are in a file.
   };
 
-  // Of 64 pages. A fault uses both words, so they share a cache line.
-  struct Flags {
-    uint64_t saved;
-    // Set before a page is installed, and cleared after it has been discarded.
-    uint64_t may_be_present;
-  };
+  using Flags = attach::PageFlags;
 
   LinuxGuestMemory(Link link, std::string name, Fd memory, Userfaultfd faults,
                    GuardedMapping state);

@@ -169,7 +169,8 @@ def name_reused_without_the_pool(rig):
         spares = pool_pages(rig, "cold")
         with ExitStack() as crash, rig.down("pool/*"):
             removal = rig.command("vm", "rm", "web")
-            rig.expect(removal.returncode and "web is removed, but no majority" in removal.stderr, f"`vm rm` said: {removal.stderr}")
+            rig.expect(removal.returncode and "removed, but no majority" in removal.stderr, f"`vm rm` said: {removal.stderr}")
+            rig.expect(not serves(first, 0.5) and serves(rig.uris["cold"], 5), "the host has not removed just that VM")
             crash.enter_context(rig.down("host/0", do, spares=spares))
         rig.heal()
         rig.expect(not serves(first, 0.5), "a removed VM came back")

@@ -25,7 +25,7 @@ std::string member_list(const EtcdMemberConfig& config) {
 
 }  // namespace
 
-void set_etcd_environment(const EtcdMemberConfig& config) {
+void set_etcd_environment(const EtcdMemberConfig& config, EtcdVersion version) {
   std::vector<std::string> flags = etcd_command(config, false);
   flags.front() = "--config-file";  // It would override all the others.
   flags.emplace_back("--wal-dir");  // The supervisor looks for the log in the data folder.
@@ -36,9 +36,13 @@ void set_etcd_environment(const EtcdMemberConfig& config) {
     ::unsetenv(name.c_str());
   }
   ::setenv("NO_PROXY", "*", 1);  // Or etcd would take a socket's name for a remote host's.
+  // A failed swap is confirmed by a read, so the two must see the same. By default 3.5 compares
+  // with its database, which may be damaged, while reads still find the last write in a cache.
+  if (version == EtcdVersion::v3_5)
+    ::setenv("ETCD_EXPERIMENTAL_TXN_MODE_WRITE_WITH_SHARED_BUFFER", "false", 1);
 }
 
-Result<> check_etcd_version() {
+Result<EtcdVersion> installed_etcd() {
   FILE* output = ::popen("etcd --version 2>/dev/null", "re");
   if (output == nullptr) return fail_errno("cannot run etcd");
   std::array<char, 32> version{};
@@ -47,9 +51,9 @@ Result<> check_etcd_version() {
   if (!has_run)
     return fail(Code::not_found, "cannot run etcd; install it, as from the package etcd-server");
   const std::string_view found = version.data();
-  if (found.starts_with("3.4.") ||
-      (found.starts_with("3.5.") && ::strverscmp(found.data(), kOldestEtcd35) >= 0))
-    return {};
+  if (found.starts_with("3.4.")) return EtcdVersion::v3_4;
+  if (found.starts_with("3.5.") && ::strverscmp(version.data(), kOldestEtcd35) >= 0)
+    return EtcdVersion::v3_5;
   return fail(Code::invalid,
               fmt::format("the etcd in PATH is version {}, and a member needs 3.4, or 3.5 from {} "
                           "on; install that, or use an external etcd",

@@ -18,11 +18,14 @@ inline constexpr const char* kEtcdMetricsSocket = "metrics.sock:0";
 inline std::string socket_to_member(uint32_t id) { return "to-" + std::to_string(id) + ".sock:0"; }
 inline std::string peer_url(uint32_t id) { return "unix://" + socket_to_member(id); }
 
-// Removes the variables that would conflict with a member's own settings from this process.
-void set_etcd_environment(const EtcdMemberConfig& config);
+enum class EtcdVersion : uint8_t { v3_4, v3_5 };
 
-// A member reads and rewrites etcd's private files, so it runs only the versions that it knows.
-Result<> check_etcd_version();
+// A member reads and rewrites etcd's private files, so this fails unless it knows the version.
+Result<EtcdVersion> installed_etcd();
+
+// Removes the variables that would conflict with a member's own settings from this process, and
+// sets those that only that version has.
+void set_etcd_environment(const EtcdMemberConfig& config, EtcdVersion version);
 
 // If `alone`, etcd removes every other member from the membership on its disk.
 std::vector<std::string> etcd_command(const EtcdMemberConfig& config, bool alone);

@@ -254,8 +254,9 @@ Result<> run_etcd_member(const EtcdMemberConfig& config, EtcdOverride order) {
   if (::chdir(config.runtime.c_str()) != 0)
     return fail_errno("cannot enter " + config.runtime.string());
   remove_sockets();
-  set_etcd_environment(config);
-  if (Result<> known = check_etcd_version(); !known) return known;
+  const Result<EtcdVersion> version = installed_etcd();
+  if (!version) return fail(version);
+  set_etcd_environment(config, *version);
   if (Result<> made = make_private_folder(config.data); !made) return made;
   if (Result<> prepared = prepare_disk(config, order); !prepared) return prepared;
   const Result<SupervisorPipes> pipes = start_supervisor(config);

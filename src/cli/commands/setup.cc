@@ -53,7 +53,8 @@ Result<> check_machine_can_host() {
     if (std::error_code ignored; !fs::exists("/lib/systemd/system/" + unit_of(*role), ignored))
       return fail(Code::not_found, "install the package tierswap first");
   }
-  return check_etcd_version();
+  const Result<EtcdVersion> etcd = installed_etcd();
+  return etcd ? Result<>() : fail(etcd);
 }
 
 // What an earlier cluster has left may be the only copy of something.

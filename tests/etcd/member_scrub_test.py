@@ -11,7 +11,7 @@ from contextlib import closing, suppress
 from tests.etcd import raft_gate_test
 from tests.etcd.member_disks import flip_a_bit
 from tests.harness.known_bugs import known_bug
-from tests.harness.processes import PATIENCE_S, is_running, wait_until
+from tests.harness.processes import PATIENCE_S, is_running, run, wait_until
 from tests.security.stolen_key_test import encoded
 from tests.vms.api_test import connect
 
@@ -80,7 +80,9 @@ class SoleMember(ScrubTest):
 
     def test_nor_does_it_fail_a_swap_that_should_succeed(self) -> None:
         self.damage_a_hosts_record()
-        self.assertNotIn("header", self.swap("etcd/0", "genuine", "next"))
+        if "header" in (answer := self.swap("etcd/0", "genuine", "next")):  # etcd 3.5 still has its last write in memory.
+            self.assertIn('"succeeded":true', answer)
+            self.assertIn(" 3.5.", run("etcd", "--version").stdout)
 
     def test_nor_does_it_mislead_a_command(self) -> None:
         self.assert_no_command_is_misled()

@@ -12,9 +12,10 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import Future, wait
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 from tests.harness.cluster import Cluster
-from tests.harness.idle_qemu import EMULATOR, QEMU, IdleQemu
+from tests.harness.idle_qemu import EMULATOR, QEMU, IdleQemu, is_qemu_10
 from tests.harness.memory_guest import PAGE
 from tests.harness.processes import TIERSWAP, is_stopped, wait_until
 
@@ -117,6 +118,11 @@ class BareGuest(Domain):
 
 class BareGuestTest(unittest.TestCase):
     """The DRAM tier is empty, so a host's memory is its guests' alone."""
+
+    def let_guests_migrate(self) -> None:
+        """QEMU 10.0 crashes as it saves a processor that belongs to no machine."""
+        if is_qemu_10():
+            self.enterContext(mock.patch.object(BareGuest, "MACHINE", ("-machine", "microvm")))
 
     def start_cluster(self, **options: Any) -> None:
         self.cluster = self.enterContext(Cluster(**{"etcd_nodes": 1, "host_dram": 0, **options}))

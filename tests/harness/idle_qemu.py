@@ -7,10 +7,14 @@ from pathlib import Path
 from typing import Any, Sequence
 
 from tests.harness.cluster import Cluster
-from tests.harness.processes import PATIENCE_S, TIERSWAP
+from tests.harness.processes import PATIENCE_S, TIERSWAP, run
 
 EMULATOR = Path(TIERSWAP).with_name("tierswap-qemu")
 QEMU = "qemu-system-x86_64"
+
+
+def is_qemu_10() -> bool:
+    return " version 10." in run(QEMU, "--version").stdout
 
 
 class IdleQemu:

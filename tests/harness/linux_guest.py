@@ -11,7 +11,8 @@ from tests.harness.processes import PATIENCE_S, ROOT, TIERSWAP, run, wait_until
 
 FILES = Path(TIERSWAP).parent / "guest"
 # QEMU 7.2's emulation can crash if one processor runs while another sets up PCI devices. So guest/init starts the second.
-KERNEL_OPTIONS = "console=ttyS0 loglevel=4 panic=-1 no_timer_check maxcpus=1"
+# Debian 13's kernel would bring plugged memory online by itself.
+KERNEL_OPTIONS = "console=ttyS0 loglevel=4 panic=-1 no_timer_check maxcpus=1 memhp_default_state=offline"
 TROUBLE = ("WRONG", "Kernel panic", "Out of memory", "I/O error", "segfault", "Oops", "BUG: Bad")
 EMULATION = ("-accel", "tcg")  # It runs anywhere.
 KVM = ("-accel", "kvm", "-cpu", "host")

@@ -10,6 +10,7 @@ import unittest
 from pathlib import Path
 
 from tests.harness.cluster import Cluster
+from tests.harness.idle_qemu import is_qemu_10
 from tests.harness.linux_guest import LinuxGuest
 from tests.harness.processes import ROOT, TIERSWAP, run
 
@@ -89,9 +90,10 @@ class DirectDiskTest(PagedTest):
         for fd in inherited, passed:
             self.addCleanup(os.close, fd)
         options = ["-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny",
-                   "-add-fd", f"fd={inherited},set=1",
+                   # QEMU 7.2 takes the last and makes it direct. QEMU 10 takes only one that is direct already.
+                   "-add-fd", f"fd={passed},set=1", "-add-fd", f"fd={inherited},set=1",
                    "-drive", "file=/dev/fdset/1,if=virtio,format=raw,readonly=on,cache=none"]
-        guest = self.enterContext(LinuxGuest(self.cluster.scratch, 256, options, self.launcher, [inherited]))
+        guest = self.enterContext(LinuxGuest(self.cluster.scratch, 256, options, self.launcher, [inherited, passed]))
         guest.expect("is up")
 
         node = {"driver": "file", "node-name": "late", "filename": path, "read-only": True, "cache": {"direct": True}}
@@ -102,7 +104,7 @@ class DirectDiskTest(PagedTest):
         guest.monitor("device_add", driver="virtio-blk-pci", drive="late")
         guest.shell("until [ -b /dev/vdb ]; do echo 1 >/sys/bus/pci/rescan; sleep 1; done")
 
-        self.assertTrue(os.O_DIRECT & int(Path(f"/proc/self/fdinfo/{inherited}").read_text().split()[3], 8))
+        self.assertTrue(is_qemu_10() or os.O_DIRECT & int(Path(f"/proc/self/fdinfo/{inherited}").read_text().split()[3], 8))
         for device in "vda", "vdb", "vda":
             guest.type(f"dd if=/dev/{device} bs=64M iflag=direct 2>/dev/null | md5sum")
             self.assertIn(hashlib.md5(contents).hexdigest(), guest.expect("  -"))

@@ -1,11 +1,13 @@
 """A domain's limits come from its XML, and follow its guest. Its VM comes and goes with it."""
 
+import shutil
 import time
 import unittest
 from typing import Any
 
 from tests.harness.cluster import Cluster
 from tests.harness.idle_qemu import EMULATOR, IdleQemu
+from tests.harness.known_bugs import Test, known_bug
 from tests.harness.processes import PATIENCE_S, run, wait_until
 from tests.hypervisors.libvirt_test import MIB, PagedRamTest
 
@@ -22,7 +24,13 @@ def expect_limits(cluster: Cluster, name: str, limits: dict[str, Any]) -> None:
     wait_until(lambda: limits.items() <= cluster.vm(name).items(), lambda: f"{limits} in {cluster.vm(name)}")
 
 
+def fails_under_libvirt_11(test: Test) -> Test:
+    is_new = shutil.which("virsh") and int(run("virsh", "--version").stdout.split(".")[0]) >= 11
+    return known_bug("N3025", shows_as=f"gave up waiting for .*'resident_limit_bytes': {104 * MIB}")(test) if is_new else test
+
+
 class RevertTest(PagedRamTest):
+    @fails_under_libvirt_11
     def test_a_domain_keeps_running_and_keeps_its_limits_although_its_host_drains(self) -> None:
         image = self.public / "disk.qcow2"
         run("qemu-img", "create", "-f", "qcow2", image, "16M")

@@ -11,6 +11,7 @@ from tests.harness.processes import wait_until
 
 class OverwrittenTarget(BareGuestTest):
     def test_a_copy_from_the_same_run_fails_the_migration(self) -> None:
+        self.let_guests_migrate()
         self.start_cluster(host_nvm="64MiB")
         source, contents = self.enterContext(BareGuest(self.cluster, [QEMU, "-m", 24])), os.urandom(24 * MIB)
         source.write(contents)

@@ -14,6 +14,7 @@ import unittest
 from pathlib import Path
 
 from tests.harness.cluster import Cluster
+from tests.harness.idle_qemu import is_qemu_10
 from tests.harness.linux_guest import FILES, KERNEL_OPTIONS, LinuxGuest, make_guest, qemu_command
 from tests.harness.processes import PATIENCE_S, TIERSWAP, run, wait_until
 from tests.hypervisors.real_vm_test import MIB, ResidentWatch
@@ -107,7 +108,7 @@ class RunAsTest(RamTest):
         for folder in self.cluster.scratch, self.cluster.dir, self.cluster.dir / "run":
             folder.chmod(0o711)
         self.cluster.crash("host/0")
-        self.boot(256, ["-runas", "nobody"])
+        self.boot(256, ["-run-with", "user=nobody"] if is_qemu_10() else ["-runas", "nobody"])
         self.assertNotIn("Uid:\t0", Path(f"/proc/{self.guest.pid()}/status").read_text())
         self.check_through_a_crash(170)
 
@@ -205,7 +206,8 @@ class HotPlugTest(RamTest):
     def test_a_guest_outlives_each_kind_of_vhost_user_device(self):
         make_guest()
         (modules := self.cluster.scratch / "modules").mkdir()
-        run("sh", "-c", """dpkg-deb --fsys-tarfile "$0"/linux-image*.deb | tar x --wildcards --transform 's|.*/||' '*/scsi_common.ko' '*/scsi_mod.ko' &&
+        run("sh", "-c", """dpkg-deb --fsys-tarfile "$0"/linux-image*.deb | tar x --wildcards --transform 's|.*/||' '*/scsi_common.ko*' '*/scsi_mod.ko*' &&
+                           find -name '*.xz' -exec unxz {} + &&
                            ls | "$0"/busybox cpio -o -H newc | cat "$0"/initrd - >../initrd""", FILES, cwd=modules)
         self.boot(256, [*SHARED_RAM, "-initrd", self.cluster.scratch / "initrd"])
         self.guest.shell("insmod /scsi_common.ko && insmod /scsi_mod.ko && insmod /modules/virtio_scsi.ko")

@@ -21,6 +21,7 @@ def has_succeeded(source: BareGuest) -> bool:
 
 class RestartedTarget(BareGuestTest):
     def setUp(self) -> None:
+        self.let_guests_migrate()
         self.start_cluster(host_nvm="64MiB")
         self.contents = os.urandom(24 * MIB)
         self.nvm = self.cluster.node("host/0").data / "nvm0"

@@ -6,7 +6,7 @@ import unittest
 from collections.abc import Callable
 
 from tests.harness.bare_guests import MIB, RESUMING, BareGuestTest, in_background
-from tests.harness.idle_qemu import QEMU, IdleQemu
+from tests.harness.idle_qemu import QEMU, IdleQemu, is_qemu_10
 from tests.harness.known_bugs import known_bug
 from tests.harness.nbd_client import PAGE, NbdClient
 from tests.harness.processes import wait_until
@@ -53,6 +53,17 @@ class UnsavedCopy(BareGuestTest):
         self.source.monitor("migrate", uri=stream)
         wait_until(lambda: self.target.monitor("query-status")["status"] != "inmigrate", "the guest to arrive")
 
+    def assert_cannot_be_resumed(self) -> None:
+        """QEMU 10 refuses the guard at each order. QEMU 7.2 does so only once, and must be killed."""
+        if is_qemu_10():
+            refusals = [self.target.ask("cont")["error"]["desc"] for _ in range(3)]
+            self.assertIn("swap disk was not copied", refusals[0])
+            return self.assertFalse(self.target.monitor("query-status")["running"])
+        with self.assertRaisesRegex(AssertionError, "the swap disk was not copied, so the guest cannot run here"):
+            for _ in range(2):
+                self.target.ask("cont")
+            self.target.monitor("query-status")
+
     def test_the_copy_fails_and_does_not_wait(self) -> None:
         self.cut_target_off()
         self.write_until_the_copy_fails()
@@ -63,10 +74,7 @@ class UnsavedCopy(BareGuestTest):
         self.write_until_the_copy_fails()
         self.cluster.restart(*away)
         self.migrate()
-        with self.assertRaisesRegex(AssertionError, "the swap disk was not copied, so the guest cannot run here"):
-            for _ in range(2):
-                self.target.ask("cont")
-            self.target.monitor("query-status")
+        self.assert_cannot_be_resumed()
 
     def test_nor_if_the_write_is_missed_while_its_memory_is_on_the_way(self) -> None:
         """With events, QEMU is watched as the migration begins and ends, and that must go on until the guest is resumed."""
@@ -83,10 +91,7 @@ class UnsavedCopy(BareGuestTest):
         self.source.monitor("migrate-continue", state="pre-switchover")
         wait_until(lambda: self.target.monitor("query-status")["status"] != "inmigrate", "the guest to arrive")
         self.cluster.wait_healthy()
-        with self.assertRaisesRegex(AssertionError, "the swap disk was not copied, so the guest cannot run here"):
-            for _ in range(2):
-                self.target.ask("cont")
-            self.target.monitor("query-status")
+        self.assert_cannot_be_resumed()
 
     def test_once_the_guest_has_arrived_its_writes_wait(self) -> None:
         self.check_writes_wait(after_arrival=lambda: None)

@@ -9,7 +9,7 @@ CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-
 NINJA := ninja $(if $(JOBS),-j$(JOBS))
 
 .PHONY: all demo demo-vm bench-live live-programs deb clean format lint fingerprints
-.PHONY: test test-quick test-all soak test-kernels test-page-idle upgrade-test audit campaign tsan fuzz
+.PHONY: test test-quick test-all soak test-kernels test-page-idle test-debian test-debian-etcd upgrade-test audit campaign tsan fuzz
 .PHONY: test-programs sanitized threads releases guest kernels packages guest-packages test-packages kernel-packages
 
 all: $(BUILD)/build.ninja
@@ -99,6 +99,36 @@ deb: all
 	@tools/install-packages packaging/packages.txt
 	packaging/make-deb $(BUILD)
 
+# The packages for Debian 12 or 13, in $(BUILD)-debian12 or 13. Those for another version than this machine's
+# are built in a system of that version, which needs root.
+THIS_DEBIAN := $(shell . /etc/os-release && echo $$VERSION_ID)
+deb-$(THIS_DEBIAN): deb
+	install -D -t $(BUILD)-debian$(THIS_DEBIAN) $(BUILD)/tierswap*+deb$(THIS_DEBIAN)_*.deb
+deb-%: $(BUILD)-debian%/root
+	tools/in-debian $< make BUILD=$(<D) JOBS=$(JOBS) deb
+
+# Installs each version's package in an emulated machine, and takes etcd's members from one version to the other.
+test-debian: test-debian-12 test-debian-13 test-debian-etcd
+test-debian-%: deb-% $(BUILD)-debian%/machine
+	tools/in-debian $(BUILD)-debian$*/machine sh -c 'apt-get -q update && apt-get -qy --no-install-recommends satisfy "$$0"' \
+	  "$$(dpkg-deb --field $$(ls -t $(BUILD)-debian$*/tierswap_*.deb | head -1) Depends)"
+	rm $(BUILD)-debian$*/machine/usr/sbin/policy-rc.d
+	DEBIAN_FOLDER=$(BUILD)-debian$* TIERSWAP=$(abspath $(BUILD))/tierswap python3 -m unittest -v tests.debian.installed
+test-debian-etcd: all test-packages $(BUILD)-debian12/machine $(BUILD)-debian13/machine
+	TIERSWAP=$(abspath $(BUILD))/tierswap python3 -m unittest -v tests.debian.etcd_upgrade
+
+# The tests of etcd's members and of hypervisors, or those that ONLY names, with that version's etcd, QEMU and libvirt.
+# Earlier releases cannot be built on Debian 13.
+OF_PROGRAMS := $(subst /,.,$(basename $(filter-out %/member_upgrade_test.py,$(wildcard tests/etcd/*_test.py tests/hypervisors/*_test.py))))
+test-in-debian-%: $(BUILD)-debian%/root
+	tools/in-debian $< make BUILD=$(<D) JOBS=$(JOBS) ONLY="$(or $(ONLY),$(OF_PROGRAMS))" test
+
+.PRECIOUS: $(BUILD)-debian%/root $(BUILD)-debian%/machine
+$(BUILD)-debian%/root:
+	tools/make-debian-root $* $@ make mount
+$(BUILD)-debian%/machine:
+	tools/make-debian-root $* $@ $$(grep -v '^#' tests/debian/packages.txt)
+
 format: test-packages
 	find src lab -name '*.h' -o -name '*.cc' | xargs clang-format-19 -i
 	tools/lint-python --format
@@ -115,7 +145,7 @@ fingerprints: $(BUILD)/build.ninja
 	FINGERPRINTS=$(if $(UNRELEASED),replace,add) $(BUILD)/unit_tests --gtest_filter='Formats.*'
 
 clean:
-	rm -rf $(BUILD) $(SANITIZED) $(THREADS) $(FUZZED)
+	rm -rf $(BUILD) $(SANITIZED) $(THREADS) $(FUZZED) $(BUILD)-debian*
 
 packages:
 	@tools/install-packages packages.txt

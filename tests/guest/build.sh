@@ -19,6 +19,7 @@ root=$work/root
 mkdir -p "$root"/{bin,dev,proc,sys,modules}
 cp "$here/init" "$root"
 find "$work/debian" -type f -path '*/bin/busybox' -exec cp {} "$root/bin" \;
+find "$work/debian" -name 'virtio*.ko.xz' -exec unxz {} +  # As Debian 13 has them.
 find "$work/debian" -name 'virtio*.ko' -exec cp {} "$root/modules" \;
 clang++-19 -std=c++23 -O2 -Wall -Wextra -Werror -static -s "$here/churn.cc" -o "$root/bin/churn"
 

@@ -35,6 +35,10 @@ A member of three never ended after SIGTERM; systemd would have killed it after 
 
 The campaign had passed before this was mended, since it only ever sends SIGKILL.
 
+**A sole member failed a swap that should have succeeded,** once its database was damaged (4 runs of 4). The supervisor confirms a failed swap by reading the key. In 3.5 the swap compares with the database, while reads use a cached copy of the last writes, which outlives their commit. So the read found the good value, and vouched for a verdict that came from the bad one. Members now turn `experimental-txn-mode-write-with-shared-buffer` off, which makes both use the same view. Each write then copies that buffer, as every read did in 3.4; we did not measure that.
+
+**Members of the two versions could not confirm each other's answers.** Debian's 3.5 writes its JSON with a space after each comma, and answers were compared as text. With one member of each and the third away, as in the middle of an upgrade, `vm rm` failed for the test's whole 120 s. We noticed the spaces in the failure above; the campaign could not, since its connections are relayed unchecked. The spaces are now removed from every answer that is compared.
+
 ## The upgrade
 
 Members of both versions work together, and copy each other's disks: etcd keeps to 3.4's behaviour until all have 3.5. After that it refuses 3.4. Release 0.3.0 would take a database that 3.5 has written for damaged, so tierswap must be upgraded on all members first.

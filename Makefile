@@ -117,11 +117,12 @@ test-debian-%: deb-% $(BUILD)-debian%/machine
 test-debian-etcd: all test-packages $(BUILD)-debian12/machine $(BUILD)-debian13/machine
 	TIERSWAP=$(abspath $(BUILD))/tierswap python3 -m unittest -v tests.debian.etcd_upgrade
 
-# The tests of etcd's members and of hypervisors, or those that ONLY names, with that version's etcd, QEMU and libvirt.
+# The tests of etcd's members and of hypervisors, or the modules that ONLY names, with that version's etcd, QEMU and libvirt.
 # Earlier releases cannot be built on Debian 13.
 OF_PROGRAMS := $(subst /,.,$(basename $(filter-out %/member_upgrade_test.py,$(wildcard tests/etcd/*_test.py tests/hypervisors/*_test.py))))
 test-in-debian-%: $(BUILD)-debian%/root
-	tools/in-debian $< make BUILD=$(<D) JOBS=$(JOBS) ONLY="$(or $(ONLY),$(OF_PROGRAMS))" test
+	tools/in-debian $< make BUILD=$(<D) JOBS=$(JOBS) all guest test-packages
+	echo $(or $(ONLY),$(OF_PROGRAMS)) | TIERSWAP=$(abspath $(<D))/tierswap tools/in-debian $< xargs -n 1 -P 4 python3 -m unittest
 
 .PRECIOUS: $(BUILD)-debian%/root $(BUILD)-debian%/machine
 $(BUILD)-debian%/root:

@@ -49,6 +49,7 @@ TEST(TouchCurve, AShortWindowGivesOnlyABoundAndNoSize) {
 TEST(TouchCurve, APauseBeforeABurstIsNotTakenForASmallWorkingSet) {
   TouchCurve curve(kPages);
   add_window(curve, 10min, [](double time) { return time < 100 ? 1'000 : 60'000; });
+  EXPECT_GT(curve.stall(2'000, kRead), 0.05);
   EXPECT_GT(curve.frames_for(0.01, kRead), 55'000);
 }
 

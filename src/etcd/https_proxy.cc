@@ -14,7 +14,6 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
-#include <list>
 #include <map>
 
 #include "base/address.h"
@@ -44,7 +43,6 @@ using Response = http::response<http::string_body>;
 
 // What one key that is not trusted takes, over all its connections.
 struct Load {
-  Certificate caller;
   std::map<uint64_t, ClientStream*> connections{};  // The oldest first.
   Time paid_at{};      // When its requests so far will have been within its share.
   size_t answers = 0;  // That are being fetched or sent.
@@ -66,13 +64,12 @@ struct ProxyState {
   ProxyRules rules;
   std::map<uint64_t, ClientStream*> handshakes{};  // The oldest first.
   uint64_t callers = 0;
-  std::list<Load> loads{};  // Never erased.
+  std::map<std::string, Load> loads{};  // By the caller's public key. Never erased.
 
   // A renewed certificate has the same key. One that replaces a revoked key starts afresh.
-  Load& load_of(const Certificate& caller) {
-    const auto found = std::ranges::find_if(
-        loads, [&](const Load& load) { return load.caller.has_key_of(caller); });
-    return found != loads.end() ? *found : loads.emplace_back(caller);
+  Load& load_of(const SSL* session) {
+    const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(SSL_get0_peer_certificate(session));
+    return loads[std::string(key->data, key->data + key->length)];
   }
 };
 
@@ -188,10 +185,7 @@ awaitable<void> serve(std::shared_ptr<ProxyState> state, tcp::socket socket) {
   if (!caller) co_return;
 
   const ProxyRules& rules = state->rules;
-  Load* load =
-      rules.trusts(*caller)
-          ? nullptr
-          : &state->load_of(Certificate(SSL_get0_peer_certificate(client.native_handle())));
+  Load* load = rules.trusts(*caller) ? nullptr : &state->load_of(client.native_handle());
   const uint64_t id = ++state->callers;
   if (load) {
     if (load->connections.size() == tuning::kProxyMaxConnectionsPerCaller)
@@ -244,7 +238,7 @@ class BeastProxy final : public HttpsProxy {
   }
 
   void hang_up_on_untrusted() override {
-    for (const Load& load : state_->loads) {
+    for (const auto& [key, load] : state_->loads) {
       for (const auto& [id, client] : load.connections) client->next_layer().close();
     }
   }

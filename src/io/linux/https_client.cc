@@ -6,6 +6,7 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/redirect_error.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -35,21 +36,34 @@ struct Server {
   std::vector<std::unique_ptr<Stream>> idle{};
   size_t max_idle = tuning::kMaxIdleHttpsConnections;
   std::shared_ptr<NameLookup> lookup{};
+  size_t late_handshakes = 0;  // Of calls that have timed out.
+
+  void keep(std::unique_ptr<Stream>& stream) {
+    if (idle.size() < max_idle) idle.push_back(std::move(stream));
+    stream.reset();
+  }
 };
 
 struct Exchange {
   http::request<http::string_body> request;
   TimerId timer{};
   std::unique_ptr<Stream> stream{};
+  bool shakes_hands = false;
   bool sent = false;
   bool given_up = false;
   Promise<HttpAnswer> answered{};
 
-  void give_up(std::string why) {
-    given_up = true;
+  void close() const {
     boost::system::error_code ignored;
     if (stream) std::ignore = stream->next_layer().close(ignored);
+  }
+  void fail(std::string why) {
+    given_up = true;
     answered.set({.sent = sent, .body = std::move(why)});
+  }
+  void give_up(std::string why) {
+    close();
+    fail(std::move(why));
   }
 };
 
@@ -84,7 +98,15 @@ asio::awaitable<void> connect(std::shared_ptr<Server> shared, Exchange& exchange
     exchange.stream->set_verify_callback(asio::ssl::host_name_verification(server.address.host));
   co_await asio::async_connect(exchange.stream->next_layer(), endpoints, use_awaitable);
   exchange.stream->next_layer().set_option(tcp::no_delay(true));
-  co_await exchange.stream->async_handshake(Stream::client, use_awaitable);
+  if (exchange.given_up) co_return;
+  exchange.shakes_hands = true;
+  boost::system::error_code error;
+  co_await exchange.stream->async_handshake(Stream::client,
+                                            asio::redirect_error(use_awaitable, error));
+  exchange.shakes_hands = false;
+  if (exchange.given_up) --server.late_handshakes;
+  if (error) throw boost::system::system_error(error);
+  if (exchange.given_up) server.keep(exchange.stream);
 }
 
 // Before every request, since the certificate may have been revoked since the handshake.
@@ -112,6 +134,12 @@ void drop_stale_connections(Server& server) {
 asio::awaitable<HttpAnswer> converse(std::shared_ptr<Server> server,
                                      std::shared_ptr<Exchange> exchange, HttpsClient::Sink sink) {
   drop_stale_connections(*server);
+  while (server->idle.empty() && server->late_handshakes > 0) {
+    asio::steady_timer pause(co_await asio::this_coro::executor,
+                             tuning::kLateHandshakePollInterval);
+    co_await pause.async_wait(use_awaitable);
+    if (exchange->given_up) co_return HttpAnswer{};
+  }
   if (server->idle.empty()) {
     co_await connect(server, *exchange);
   } else {
@@ -133,9 +161,8 @@ asio::awaitable<HttpAnswer> converse(std::shared_ptr<Server> server,
     if (sink && !exchange->given_up) sink(std::exchange(parser.get().body(), {}));
   }
 
-  if (parser.keep_alive() && !exchange->given_up && server->idle.size() < server->max_idle) {
-    server->idle.push_back(std::move(exchange->stream));
-  }
+  if (parser.keep_alive() && exchange->stream->next_layer().is_open())
+    server->keep(exchange->stream);
   co_return HttpAnswer{true, parser.get().result_int(), std::move(parser.get().body())};
 }
 
@@ -182,12 +209,22 @@ class BeastClient final : public HttpsClient {
     exchange->request.prepare_payload();
 
     const auto fail_with = [server = server_, exchange](std::string why) {
-      server->idle.clear();  // Whatever broke this connection has likely broken them too.
+      // Whatever broke this connection has likely broken them too.
+      if (!exchange->given_up) server->idle.clear();
       exchange->give_up(std::move(why));
     };
-    const auto start_timer = [&loop = loop_, timeout, exchange, fail_with] {
+    // A handshake costs a server as much as many calls. If its callers hung up whenever it is late,
+    // it would do nothing but greet them again, and never catch up (journal/bugs/2994).
+    const auto time_out = [&loop = loop_, server = server_, exchange, has_sink = bool(sink)] {
+      if (!exchange->shakes_hands && (!exchange->sent || has_sink))
+        return exchange->give_up("no answer in time");
+      if (exchange->shakes_hands) ++server->late_handshakes;
       exchange->timer =
-          loop.at(loop.now() + timeout, [fail_with] { fail_with("no answer in time"); });
+          loop.at(loop.now() + tuning::kLateHttpsCallTimeout, [exchange] { exchange->close(); });
+      exchange->fail("no answer in time");
+    };
+    const auto start_timer = [&loop = loop_, timeout, exchange, time_out] {
+      exchange->timer = loop.at(loop.now() + timeout, time_out);
     };
     start_timer();
     Sink on_piece;

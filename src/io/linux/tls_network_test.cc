@@ -353,6 +353,43 @@ TEST_F(KeptHttpsConnection, IsUsedAgain) {
   EXPECT_EQ(connections, 1);
 }
 
+TEST_F(KeptHttpsConnection, OutlastsACallThatIsAnsweredTooLate) {
+  const Promise<> may_answer;
+  const auto answer = [](Promise<> late, HttpRequest request) -> Task<HttpAnswer> {
+    if (request.target == "/late") co_await late.future();
+    co_return HttpAnswer{.status = 200, .body = request.target};
+  };
+  http.emplace(loop, std::bind_front(answer, may_answer));
+  loop.run(loop.sleep(100ms));
+  ASSERT_EQ(call().status, 200U);
+  const int before = connections;
+  EXPECT_EQ(loop.run(caller->post("/late", "", 50ms)).status, 0U);
+  may_answer.set();
+  loop.run(loop.sleep(100ms));
+  EXPECT_EQ(call().body, "/");
+  EXPECT_EQ(connections, before);
+}
+
+// The server's loop stands still, as a busy one does, while its kernel takes the connections.
+TEST_F(KeptHttpsConnection, IsOpenedOnlyOnceWhileTheServerIsLate) {
+  LinuxLoop own_loop;
+  const auto other = HttpsClient::make(own_loop, address, files_of("caller"), "etcd/0").value();
+  for (int calls = 0; calls < 5; ++calls)
+    EXPECT_EQ(own_loop.run(other->post("/", "", 100ms)).status, 0U);
+  const auto run_both_until = [&](const std::function<bool()>& condition) {
+    run_until([&] {
+      own_loop.run(own_loop.sleep(1ms));
+      return condition();
+    });
+  };
+  run_both_until([&] { return connections > 1; });
+  Future<HttpAnswer> last = other->post("/", "", 60s);
+  run_both_until([&] { return last.await_ready(); });
+  ASSERT_TRUE(last.await_ready());
+  EXPECT_EQ(last.await_resume().status, 200U);
+  EXPECT_EQ(connections, 2);
+}
+
 TEST_F(KeptHttpsConnection, IsNotUsedOnceTheServerHasClosedIt) {
   start_server();
   loop.run(loop.sleep(100ms));

@@ -124,8 +124,12 @@ constexpr Duration kEtcdReadTimeout = 1s;
 // For listing a prefix, which may be large, for a change, which waits for a quorum's sync, and for
 // a read from the only member, since there is no next one to try.
 constexpr Duration kEtcdSlowCallTimeout = 3s;
-// Connections to one server that are kept open. More would save handshakes only in bursts.
-constexpr size_t kMaxIdleHttpsConnections = 2;
+// Connections to one server that are kept open. A starting host makes about four calls at a time.
+constexpr size_t kMaxIdleHttpsConnections = 8;
+// A call that has timed out keeps its connection for this long, in case the server is only busy.
+constexpr Duration kLateHttpsCallTimeout = 10s;
+// How often the next call looks whether such a connection's handshake has ended.
+constexpr Duration kLateHandshakePollInterval = 20ms;
 
 // How much of a long HTTPS answer is read at a time: one TLS record. Beast's default is 512 bytes.
 constexpr size_t kHttpsReadBytes = 16 * kKiB;

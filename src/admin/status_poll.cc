@@ -11,6 +11,11 @@
 namespace tierswap {
 namespace {
 
+// A burst of a thousand connections overflows a link's queue, and the nodes whose packets it drops
+// seem to be down (journal/bugs/2996). So all but the first are opened one after the other.
+constexpr int64_t kConnectionsAtOnce = 128;
+constexpr Duration kTimePerFurtherConnection = 2ms;
+
 auto timed_out() { return fail(Code::unreachable, "no answer in time"); }
 
 // A full etcd still answers reads.
@@ -95,6 +100,8 @@ class StatusPoll {
     for (;;) {
       std::unique_ptr<Peer> peer = std::move(connections_[{name, address}]);
       const bool is_new = !peer;
+      if (const int64_t further = is_new ? ++opened_ - kConnectionsAtOnce : 0; further > 0)
+        co_await loop_.sleep(further * kTimePerFurtherConnection);
       if (is_new) peer = std::make_unique<Peer>(loop_, network_, name, address);
       pb::Reply reply = co_await peer->call(request, deadline_ - loop_.now());
       const Result<> answered = outcome(reply);
@@ -225,6 +232,7 @@ class StatusPoll {
   const Time deadline_;
   ClusterView view_;
   std::set<std::string> asked_;
+  int64_t opened_ = 0;  // Connections.
   std::vector<uint32_t> left_;
   std::set<std::string> retired_;
   std::set<uint32_t> draining_;

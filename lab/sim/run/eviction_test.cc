@@ -99,6 +99,28 @@ TEST(Eviction, BusyGuestsShareAnOverloadedDiskEquallyAndACalmOneKeepsItsPace) {
   EXPECT_GT(least, 0.7 * most);
 }
 
+// It grows as a guest of Kestrel's storm does, and has touched 350 MiB.
+TEST(Eviction, ALargeGrowingGuestDoesNotNoticeAPauseOfHalfASecond) {
+  constexpr PageNo kPausedAt = 90'000;
+  constexpr PageNo kAllPages = 96 * 1024;
+  PagingHost sim({.dram_bytes = 0,
+                  .host_nvm_bytes = 512 * kMiB,
+                  .pool_nvm_bytes = 64 * kMiB,
+                  .policy = "naive",
+                  .sharing = Sharing::none},
+                 1, kAllPages, kAllPages, {.dense = 1, .fullness = 0, .resident_pages = 64 * 1024});
+  Computer& computer = sim.host.computer();
+  Duration longest_wait{};
+  for (PageNo page = 0; page < kPausedAt + 4000; ++page) {
+    if (page == kPausedAt) computer.disk.writing.busy_until = computer.process.now() + 500ms;
+    const Time began = sim.world.now();
+    sim.world.run(sim.guest(0).memory().access(page, draw_content(sim.world.random(), 1)));
+    longest_wait = std::max(longest_wait, sim.world.now() - began);
+    sim.world.run_for(229us);
+  }
+  EXPECT_LT(seconds(longest_wait), 0.02);
+}
+
 // Its 2,000 pages a second have all been new, and it has been evicting for a second.
 TEST(Eviction, AGrowingGuestDoesNotNoticeAPauseOfTheDrive) {
   PagingHost sim({.dram_bytes = 0,

@@ -158,7 +158,7 @@ constexpr Duration kBlockedEvictionPollInterval = 100ms;
 // The eviction throttle.
 
 // The most frames that may be vacant or being evicted. Each is a page that the guest could use.
-constexpr uint32_t kMaxSpareFrames = 4096;
+constexpr uint32_t kMaxSpareFrames = 8192;
 // Each vacant frame is one more stored page, so a guest's quota must allow for this many.
 constexpr uint32_t kMinQuotaSlackPages = 16;
 // Victims that take this much longer than usual may be waiting for the pool, so others are tried.
@@ -181,8 +181,8 @@ constexpr Duration kSlowSwapOutTime = 100ms;
 // guests waited twice as long for frames.
 constexpr Duration kFaultBurstDecayTime = 10s;
 // A guest that keeps touching new pages has frames vacant for this long, at its rate over the
-// second time. They carry it through a pause of the drive.
-constexpr Duration kGrowthHeadroomTime = 400ms;
+// second time. They carry it through a pause of the drive of half a second (journal/2901).
+constexpr Duration kGrowthHeadroomTime = 700ms;
 constexpr Duration kGrowthRateTime = 1s;
 // When it stops growing, as many pages have left needlessly. So beyond this many frames it gets one
 // for each so many pages that it has ever touched.

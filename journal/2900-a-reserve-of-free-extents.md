@@ -51,7 +51,34 @@ The knee lies between 5 and 7.5%. The last row is what a reserve on top of the 1
 
 **It is not free.** Wear is level within 3%, but the cleaner reads more for each byte that it gains, and on the simulator's disk a swap-in waits behind a whole extent's read.
 
-| Other options | Why not |
+## On processes
+
+Each row is one run on an idle 32-core virtual machine, whose disk's rate swings threefold. So trust the bytes more than the stall. The storm's own records are about 0.5 bytes for a dirty byte.
+
+| | Storming guests' stall, % | All guests' waits for a frame; for room, points | Swap-out median; p99.9, ms | Bytes for a dirty byte |
+|---|---|---|---|---|
+| `kestrel`, before | 12 to 17 | 7.4; 0 | 8; 281 | 1.12 |
+| `kestrel`, with this | 4.4 to 4.9 | 0.7; 0 | 5; 60 | 0.59 |
+| `kestrel-aged` with a warm-up of 75 s, before | 13.5 to 14.3 | 5.1; 3.3 | 27; 173 | 0.97 |
+| The same, with this | 8.9 to 9.5 | 4.3; 0 | 9; 119 | 0.84 |
+
+The ranges are the three groups of guests. First touches were 2.4 to 3.3 points in every row. The copies' pacer also differed within each pair: the first and last rows had the one of [2725](2725-pacing-copies-on-a-hosts-link.md), the second its mended form, and the third none.
+
+`kestrel-aged` ages its disk with a storm of overwrites, and its own warm-up of 35 s ends before any refill could. So those rows are a changed scenario, and the unchanged one was not run. A trace showed the reserve rise from nothing to 740 MiB in 30 s.
+The storm is about 950 MiB, since this disk is small beside it. So its last third was still demoted, and that is where the waits for a frame probably lie.
+
+One host of `servers` ran for 80 s beside a control, on half of the cores each, with the cushion scaled so that its disk had a reserve. That stands for a large disk in its steady state.
+
+| One run | Stall, % | Swap-outs, thousands | Bytes for a dirty byte | The daemon's processor time, s |
+|---|---|---|---|---|
+| No reserve | 1.42 | 149 | 0.71 | 46 |
+| A reserve of a tenth | 1.39 | 158 | **0.78** | 48 |
+
+**So a large disk is written about a tenth more.** Free extents hold no swap-cache copies, so more unchanged pages must be written again. I took that price, since Kestrel's storm on aged hosts would otherwise offer each pool node 5 GB a second (paper), and wear is a third of its target.
+
+## Other options
+
+| Option | Why not |
 |---|---|
 | Refill by demoting whole extents | It sends warm pages to the pool with the cold ones, and writes each twice |
 | Forbid calm writes the reserve | It needs a rule for when they may have it after all, and could make a write wait beside free room |

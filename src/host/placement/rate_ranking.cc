@@ -26,9 +26,8 @@ constexpr uint32_t kMinBytes = 256;  // Keeping track of a page takes room too.
 constexpr uint32_t kStreakTicks = 8s / RateRanking::kTick;
 constexpr uint32_t kStreakToPromote = 2;
 // A busy VM's unchanged pages would otherwise stay in the pool for ever. They are also promoted if
-// pages like them are read this often a second, and this many times as often as the shard's are.
-constexpr float kRateToPromote = 0.1;
-constexpr float kRateOverShardToPromote = 8;
+// pages like them are read this many times as often as the shard's are. See journal/2963.
+constexpr float kRateOverShardToPromote = 3;
 
 }  // namespace
 
@@ -138,7 +137,7 @@ bool RateRanking::caches_read(Heat heat) const {
 
 bool RateRanking::promotes(Heat heat, Time) const {
   const auto history = std::bit_cast<History>(heat);
-  const float high_rate = std::max(kRateToPromote, kRateOverShardToPromote * shard_.per_page());
+  const float high_rate = kRateOverShardToPromote * shard_.per_page();
   return history.streak >= kStreakToPromote ||
          (history.event() == Event::written && rate_of(history) > high_rate);
 }

@@ -123,6 +123,18 @@ TEST_F(RateRankingTest, PromotesTheUnchangedPagesOfAVmThatIsFarBusierThanTheRest
   EXPECT_TRUE(promotes_a_fresh_page());
 }
 
+// Each of its pages is read once in 200 s, as those of a large guest are.
+TEST_F(RateRankingTest, PromotesThemHoweverSeldomEachIsRead) {
+  std::list<StoredPages> idle;
+  while (idle.size() < 20) idle.emplace_back(shard, now);
+  for_a_while(60s, 200ms, [&] { first.cycle(Need::read, now); });
+  for (StoredPages* vm : {&first, &second}) {
+    Heat page;
+    vm->ranking.on_swap_out(page, Change::clean, now);
+    EXPECT_EQ(vm->ranking.promotes(page, now), vm == &first);
+  }
+}
+
 TEST_F(RateRankingTest, PromotesOnlyAPageThatKeepsBeingRead) {
   const auto promotes_after = [&](Duration pause) {
     first.ranking.on_swap_in(first.heat[0], Need::prefetch, now += pause);

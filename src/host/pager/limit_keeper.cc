@@ -80,8 +80,7 @@ void LimitKeeper::measure(MemoryShare& share, Duration elapsed) {
   share.limit = limit();
   const auto deficit = std::max<int64_t>(share.entitlement - frames_.limit(), 0);
   reading_ = frames_.refaults().read(elapsed, deficit);
-  // Among the small loans of the DRAM tier alone, it wasted two pages in three and saved no faults.
-  const bool prepages = share.should_prepage && sharing_ >= Sharing::all;
+  const bool prepages = share.should_prepage && sharing_ != Sharing::none;
   const double prepaging = prepages ? reading_.prepaging_per_second : 0;
   const double growth = reading_.arrivals_per_second + prepaging;
   to_prepage_ = static_cast<int64_t>(prepaging * seconds(elapsed));

@@ -86,6 +86,17 @@ TEST_F(Refaults, CallForPrepagingOnlyOnceTheyHaveLasted) {
   EXPECT_GT(pace_after_a_second(), 10 * 150);
 }
 
+TEST_F(Refaults, AtAQuarterOfAPercentASecondCallForPrepagingWithinAMinute) {
+  constexpr PageRange kMissed{kAbsent - 41, 41};
+  double pace = 0;
+  for (int second = 0; second < 60; ++second) {
+    miss(kMissed);
+    for (PageNo page = kMissed.first; page < kAbsent; ++page) meter.on_eviction(page);
+    pace = meter.read(1s, 0).prepaging_per_second;
+  }
+  EXPECT_GT(pace, 10 * kMissed.count);
+}
+
 TEST_F(Refaults, HarmALenderForAWhileAfterItHasItsFramesBack) {
   meter.read(100ms, kAbsent);
   miss({kAbsent - 100, 100});

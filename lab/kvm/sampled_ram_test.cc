@@ -60,9 +60,21 @@ class SampledRamTest : public testing::TestWithParam<Guest> {
     }
   }
 
-  // khugepaged may rejoin some ranges at any time.
+  // A range is left out while compaction moves one of its pages.
+  Result<SampledRam::Reading> begin() const {
+    Result<SampledRam::Reading> first = sample_->begin();
+    for (int tries = 0; tries < 10 && first && first->represented < kPages; ++tries)
+      first = sample_->begin();
+    return first;
+  }
+
+  // khugepaged may rejoin some ranges at any time, and a reading during that is not of one moment.
   double idle_share() const {
-    const SampledRam::Reading reading = sample_->read().value();
+    SampledRam::Reading reading = sample_->read().value();
+    for (uint64_t before = UINT64_MAX; before != reading.rejoined;) {
+      before = reading.rejoined;
+      reading = sample_->read().value();
+    }
     return static_cast<double>(reading.idle) /
            static_cast<double>(reading.sampled - reading.rejoined);
   }
@@ -76,7 +88,7 @@ class SampledRamTest : public testing::TestWithParam<Guest> {
 
 TEST_P(SampledRamTest, SeesEachSmallPageThatIsTouchedInEachWindow) {
   for (int window = 0; window < 2; ++window) {
-    const Result<SampledRam::Reading> first = sample_->begin();
+    const Result<SampledRam::Reading> first = begin();
     if (failed_with(first, Code::io)) GTEST_SKIP() << first.error().message;
     EXPECT_EQ(first.value().represented, kPages);
     EXPECT_NEAR(idle_share(), 1, 0.02);

@@ -37,6 +37,12 @@ An emulated guest leaves no flag. But only the sample is unreferenced, so the su
 - **We first meant to clear the marks and then split.** But KVM marks a page as it drops an accessed mapping (`kvm_set_pfn_accessed`), and all 512 parts would inherit that. So the marks are cleared after the split. What the guest touches in those microseconds is missed.
 - **We expected khugepaged to reach a large guest's sample only slowly.** It rejoins eight ranges every 10 s, which would look like 400 touches a second, or 5% of stall (paper). On 7.3 it took a quarter of the sample of a guest of 8 GiB within two minutes. Under KVM, each page's touch is therefore remembered, and a rejoined range is split again. For an emulated guest only the sum is known. So the reading after a rejoining is replaced by the one before, and the window ends once a quarter is gone. That cut short 8 of 34 windows of five minutes (processes).
 
+## A real guest under KVM
+
+The command watched a Linux guest of 192 MiB under the KVM of an emulated machine. It reported 1 MiB while the guest was idle. When the guest checked every word of 80 MiB once, it reported 83 on Linux 6.1, and every word was right.
+
+On 6.12 it reported 76, and twice 83 with khugepaged at rest. A rejoined range loses its touches since the last reading, and one step of khugepaged is a twelfth of so small a guest. Of a full sample it is a 32nd, once in 10 s.
+
 ## The sample and its cost
 
 A recorded VM was replayed in 344 MiB, all of which was sampled, and 24 times side by side in 8 GiB, of which a 16th was (processes, one run).

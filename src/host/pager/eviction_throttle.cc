@@ -103,7 +103,11 @@ uint32_t EvictionThrottle::victims_wanted(bool stalled) const {
     return batch();
   if (!stalled && spare - awaited >= headroom_.low(most / 2)) return 0;
   const int64_t goal = stalled ? most : headroom_.high(most / 2) + awaited;
-  return std::clamp<int64_t>(std::min(goal - spare, most - victims_), 0, batch());
+  // A guest in a storm has so much headroom that it need not wait for a longer batch.
+  const uint32_t longest = std::min({headroom_.low(most / 2) / 4, share - std::min(share, victims_),
+                                     tuning::kMaxStormBatchPages});
+  return std::clamp<int64_t>(std::min(goal - spare, most - victims_), 0,
+                             std::max(batch(), longest));
 }
 
 Duration EvictionThrottle::stall_timeout() const {

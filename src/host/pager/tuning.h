@@ -191,6 +191,8 @@ constexpr uint64_t kFirstTouchesPerGrowthFrame = 32;
 
 // A larger batch would keep a worker from other guests' prefetches for over a millisecond.
 constexpr uint32_t kMaxEvictionBatchPages = 64;
+// In a storm the wake-ups of so many batches cost a tenth of the daemon's time (journal/2930).
+constexpr uint32_t kMaxStormBatchPages = 256;
 // Timeouts scale with the average swap-out, so an outage counts as no more than this.
 constexpr Duration kMaxSwapOutSample = 1s;
 

@@ -170,7 +170,7 @@ class Pager::Parts {
     for (const PageRange run : present) {
       for (PageNo page = run.first; page < run.end(); ++page) {
         frames_.rank_adopted(page);
-        if (++adopted % tuning::kAdoptedPagesPerTurn == 0) co_await loop_.yield();
+        if (++adopted % tuning::kRankedPagesPerTurn == 0) co_await loop_.yield();
       }
     }
   }

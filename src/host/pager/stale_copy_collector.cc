@@ -1,5 +1,8 @@
 #include "host/pager/stale_copy_collector.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/rare_path.h"
 #include "host/pager/tuning.h"
 
@@ -33,11 +36,17 @@ void StaleCopyCollector::check_all() {
   tasks_.spawn(free_beyond_guest());
 }
 
+// After a restart every guest does this at once, and their rounds' timers would all fire between
+// any two of the loop's callbacks. So beyond the first round, only chunks that need one are queued.
 Task<> StaleCopyCollector::check_in_slices() {
-  constexpr uint32_t kSlice = tuning::kStaleCopyChunksPerRound * tuning::kStaleCopyChunkPages;
-  for (PageNo first = 0; first < memory_.pages(); first += kSlice) {
-    if (first > 0) co_await loop_.sleep(tuning::kStaleCopyBatchDelay);
-    check({first, std::min(kSlice, memory_.pages() - first)});
+  constexpr uint32_t kChunk = tuning::kStaleCopyChunkPages;
+  constexpr uint32_t kRound = tuning::kStaleCopyChunksPerRound * kChunk;
+  check({0, std::min(kRound, memory_.pages())});
+  for (PageNo first = kRound; first < memory_.pages(); first += kChunk) {
+    if (first % tuning::kRankedPagesPerTurn == 0) co_await loop_.yield();
+    const auto chunk = std::views::iota(first, std::min(first + kChunk, memory_.pages()));
+    if (std::ranges::any_of(chunk, [this](PageNo page) { return has_stale_copy(page); }))
+      check({first, 1});
   }
 }
 

@@ -35,6 +35,9 @@ constexpr uint32_t kOriginsCheckedPerArrival = 8;
 
 // A new pager lets the loop's other guests have a turn after this many of the pages that it finds.
 constexpr uint32_t kAdoptedPagesPerTurn = 4096;
+// It ranks them, and searches for stale copies, in shorter slices. After a restart each turn has
+// one of every guest's, and a swap-out or a disk's handshake needs many turns.
+constexpr uint32_t kRankedPagesPerTurn = 512;
 
 // The fault thread.
 

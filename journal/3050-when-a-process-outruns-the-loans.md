@@ -47,6 +47,6 @@ A process that needs the loans faster than `r` cannot be slowed down by another 
 
 ## Evidence
 
-`tests/kernels/machine_memory.py` runs in an emulated Linux 6.12 with 720 MiB available. A guest fills 384 MiB, the daemon is killed, and four processes take 160 MiB each. One of those is killed, and the guest lives.
+`tests/kernels/machine_memory.py` runs in an emulated Linux 6.12 with 720 MiB available. A guest fills 384 MiB, the daemon is killed, and four processes take 160 MiB each. One of those is killed, and the guest lives. With the build before, the guest was killed. The early repayment has been shown only in the model.
 
 `GrowingProgram` in `src/host/pager/loans_test.cc` is the model behind the table. `ReturningGuest` there has the two cases of [2811](2811-an-outside-check-of-loans-storms-and-fan-out.md) that had no test. Without their fix, each grants 1,262 pages in a room of 1,000.

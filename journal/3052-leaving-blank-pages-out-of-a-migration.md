@@ -45,4 +45,8 @@ The price is that nothing is left out without `return-path`, which libvirt sets 
 | Leave out single pages | The streamer fills small holes on its way at both ends, and a skipped page that it holds back would stop its readahead. Groups of 64 pages share one word of flags |
 | Hint again in later passes | The target may have older contents of a page that has been freed since |
 
+## Evidence
+
+The times are in [3054](3054-what-a-migration-still-costs.md). Under libvirt, with `--postcopy`, a running Linux guest sent 28,300 of its 67,700 pages. Under emulated KVM, a guest filled 80 MiB while it migrated, and had every word right afterwards. The same tester found every page right in 14 migrations of the final design through faults, and the used file was overwritten.
+
 Only QEMU 7.2 has run this. A QEMU that lacks one of the functions sends every page.

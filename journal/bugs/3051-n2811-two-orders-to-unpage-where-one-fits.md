@@ -20,7 +20,7 @@ A running guest's minimum also may not grow into what guests that began unpaged 
 
 ## Test
 
-`RunningOut` in `tests/kernels/machine_memory.py`, which also removes the VM and restarts the daemon between the orders. `ReleasedRamTest` and `MachineMemoryTest` have the parts.
+`RunningOut` in `tests/kernels/machine_memory.py`, which also removes the VM and restarts the daemon between the orders. It fails on the build before. `ReleasedRamTest` and `MachineMemoryTest` have the parts. The wait for borrowers, and the count within cgroups and nodes, have no test.
 
 ## Cost
 

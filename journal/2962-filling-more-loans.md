@@ -54,3 +54,16 @@ On the second seed of `vms`, one guest stalls 0.9 points more than it did with f
 | `wakers` | 5.8; 16; 0.31 | 5.3; 15; 0.27 | 236 to 237 |
 | `greedy` | 0.54; 3.0; 0.21 | 0.57; 3.0; 0.21 | 1,050 to 1,204 |
 | `seesaw` | 8.8; 58; 0.35 | 8.3; 55; 0.33 | 1,261 to 1,254 |
+
+## On processes
+
+These are single runs on the quiet machine, with shared limits. The two of a pair ran at the same time, on 16 cores each. **They are of a trial build,** which had the third row of the first table, and [a change to demotion that was not kept](2961-choosing-pages-in-a-short-burst.md).
+
+| | Stall: mean; worst, % | Without pool reads | Misses, thousands | MiB written | Median lateness of wake-ups, µs |
+|---|---|---|---|---|---|
+| `vms` at ad88c5e7 | 0.82; 2.2 | 0.56 | 42.6 | 120 | 94 |
+| `vms`, the trial | 0.57; 1.7 | 0.47 | 31.8 | 79 | 94 |
+| `vms-waking`, the trial with the old pace | 0.43; 1.1 | 0.30 | 33.0 | 68 | 100 |
+| `vms-waking`, the trial | 0.50; 1.6 | 0.32 | 34.5 | 46 | 102 |
+
+So a quarter of the misses of `vms` go, where the simulation said two fifths. On `vms-waking` the quicker pace gains nothing, and does not bring back the wear of [2662](2662-prepaging-only-for-lasting-misses.md).

@@ -26,3 +26,4 @@ A threshold near the average would promote pages for nothing where all are alike
 
 The sweep would save 2 to 3% more, and **was not built.** It would be the first promotion that reads the pool by itself.
 In a one-minute scenario every pool page has left within the last minute, so any return is ping-pong, and 3% of the writes moves too few. Saving up the warm-up's allowance gets round that, but `vms-flash` then showed 6% of ping-pong, which is over the target.
+What would help those scenarios is [a better first choice](2961-choosing-pages-in-a-short-burst.md).

@@ -11,10 +11,10 @@
 namespace tierswap {
 namespace {
 
-// A burst of a thousand connections overflows a link's queue, and the nodes whose packets it drops
+// A handshake takes this thread 2 to 4 ms. If it falls behind, connections time out and their nodes
 // seem to be down (journal/bugs/2996). So all but the first are opened one after the other.
-constexpr int64_t kConnectionsAtOnce = 128;
-constexpr Duration kTimePerFurtherConnection = 2ms;
+constexpr int64_t kConnectionsAtOnce = 64;
+constexpr Duration kTimePerFurtherConnection = 8ms;
 
 auto timed_out() { return fail(Code::unreachable, "no answer in time"); }
 

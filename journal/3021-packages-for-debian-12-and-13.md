@@ -23,7 +23,7 @@ Debian 13 needed five small changes: Boost's package has another name, toml++ ha
 | A drive | Refusals, `setup` twice, `qemu enable`, a paged and an unpaged domain under enforced profiles, a reload, a restart, a save and restore, a reboot with the drives' order reversed, a power cut, a domain that starts at boot, and the purge. Any AppArmor denial fails it |
 | A folder | A name with a space and a `%`, a reboot without its drive and one with it, the manual's steps for removal, and a second `setup` |
 
-The AppArmor rules needed no change on either version. The first run found that `vm add` demanded `--host` on a standalone host.
+Both scenarios pass on both versions, in one run each, of 12 to 18 minutes. The AppArmor rules needed no change, and we did not run the test without them. The first run found that `vm add` demanded `--host` on a standalone host.
 
 What to use as a guest took three tries (emulated, on a noisy machine):
 

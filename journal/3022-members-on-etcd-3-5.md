@@ -44,3 +44,5 @@ The campaign had passed before this was mended, since it only ever sends SIGKILL
 Members of both versions work together, and copy each other's disks: etcd keeps to 3.4's behaviour until all have 3.5. After that it refuses 3.4. Release 0.3.0 would take a database that 3.5 has written for damaged, so tierswap must be upgraded on all members first.
 
 `tests/debian/etcd_upgrade.py` upgrades a sole member and three, and plays the campaign with one, two and three members upgraded. Only `make test-debian` runs 3.5. Nothing in `make test` on Debian 12 shows that it is accepted.
+
+With all three mended, every module of `tests/etcd` passes on 3.5.16, but for `member_upgrade_test`, which starts earlier releases that cannot run it. So do five more seeds of the campaign: two with three members, two with five, and one with a full log (processes, noisy machine).

@@ -497,14 +497,18 @@ TEST(ThirdRecord, EtcdIsAwaitedAgainOnceItIsBack) {
   run.expect_host_to_wait();
 }
 
+// A third node may copy the last catalog from the pair just in time, unless it is cut off.
 TEST(ThirdRecord, ThirdNodesExposeTheOldDiskWithoutEtcd) {
-  for (uint64_t seed = 1; const uint32_t pool_nodes : {3, 4, 5}) {
-    for (const auto& old : kEitherOrBoth) {
-      PairedHost run(seed++, pool_nodes);
-      for (PoolServer* server : run.cluster.pool()) server->computer().etcd.cut_off = true;
-      run.pair_nodes_0_and_1();
-      run.lose_the_last_catalog(old);
-      run.expect_host_to_wait();
+  for (const bool may_copy : {false, true}) {
+    for (uint64_t seed = 1; const uint32_t pool_nodes : {3, 4, 5}) {
+      for (const auto& old : kEitherOrBoth) {
+        PairedHost run(seed++, pool_nodes);
+        for (PoolServer* server : run.cluster.pool()) server->computer().etcd.cut_off = true;
+        run.pair_nodes_0_and_1();
+        if (!may_copy) run.cut_off_the_pair();
+        run.lose_the_last_catalog(old);
+        may_copy ? run.expect_no_stale_page() : run.expect_host_to_wait();
+      }
     }
   }
 }

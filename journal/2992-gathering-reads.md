@@ -23,6 +23,6 @@ The node's half is needed because each read of its device ends by itself. Up to 
 
 ## What it gains and costs
 
-[2993](2993-four-hundred-hosts-and-a-thousand.md) has the runs.
+[2993](2993-four-hundred-hosts-and-a-thousand.md) has the runs. Swap disks did 99, 98 and 45% of their load, where they had done 27%. That is against other machines, with other changes too, so this one was not measured alone.
 
 Where a node is late because of its drive, or is over 5 ms away, gathering saves packets that were not scarce. A read behind a late one then waits for the rest of that one's time, and 25 ms at most. A prefetch's first page can wait for the next seven. Neither cost was measured on guests.

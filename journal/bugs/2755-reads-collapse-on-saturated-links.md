@@ -30,4 +30,4 @@ The tests are `OverloadedReads.AskOnlyTheHolderThatIsLeftAfterALoss` and `AreNot
 ## Wrong turns
 
 The first test gave each simulated node a link of 3,000 bytes a second, so that it took 100 requests, and the first rule changed nothing there. Grants and catalogs used a third of those links, and repair all of them. A count of the replies by second did show the second fault, which had not been suspected: denials came in bursts whenever a catalog kept a holder silent.
-So the tests count denials, and do not reproduce the collapse itself. That it is gone rests on [the runs on separate machines](../2993-four-hundred-hosts-and-a-thousand.md), which also gather their reads.
+So the tests count denials, and do not reproduce the collapse itself. In [six runs on separate machines](../2993-four-hundred-hosts-and-a-thousand.md), hosts then sent 499 to 512 reads for 500 that were wanted. Reads still took seconds in one of them, [for another reason](2997-reads-queue-inside-the-nodes.md).

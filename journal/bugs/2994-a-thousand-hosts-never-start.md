@@ -20,4 +20,5 @@ A host gave up on a read after a second, closed that connection and its idle one
 | The proxy compared each caller's key with those of all earlier callers | It looks the key up |
 
 The four were not measured apart. With them, the first host served after 8 s, half after 26, 90% after 31 and all after 40, with half as many cores on every machine (one run).
+The cost is that a handshake which a partition has caught keeps new calls from that member for up to 10 s, even if the partition heals sooner. They use the other members meanwhile, if there are any. That follows from the code, and was not reproduced.
 The tests are `KeptHttpsConnection.OutlastsACallThatIsAnsweredTooLate` and `IsOpenedOnlyOnceWhileTheServerIsLate`. A start after a power cut asks more of etcd, and [is still too slow](2995-a-thousand-hosts-after-a-power-cut.md).

@@ -110,7 +110,7 @@ class Streamer final : public GuestMemory::Observer {
   // The most frames that have been vacant or in the window since the hypervisor last stood still.
   int64_t supply_ = 0;
   bool is_writing_ = false;  // The hypervisor seems to be loading the guest.
-  int64_t pool_reads_ = 0;  // In flight.
+  int64_t pool_reads_ = 0;   // In flight.
   Time last_fault_;
   uint64_t streamed_pages_ = 0;
   Bytes hot_;

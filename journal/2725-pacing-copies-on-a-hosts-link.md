@@ -28,7 +28,40 @@ A ping follows each long copy, and its answer shows that the copy has arrived. F
 
 Fan-out had a second cost, which `bench intake` did not show, since each of its senders has a thread. A host had one thread for all its uploads. In `surge` that was 64 to 100% busy, and storming guests stalled more than before fan-out in all three pairs of runs (processes, quiet machine). A host with eight cores now has two.
 
-## What it probably costs
+## The first pacer held storms back
 
-With the pacer and two threads, `surge` stalled 47.7 and 47.3%, against 26 to 37% without them ([2840](2840-what-the-work-on-storms-and-the-pool-gains.md)). The threads were a fifth busy and the disk half idle, while guests waited for room. Those two runs had noisy processors and no control.
-The pacer is the suspect. A copy's time includes its encryption and the node's queue, and not only the link, so on real processes it may allow one copy at a time. That has not been confirmed. Run two threads without it, and then the relay, in turn with ce7bcd44.
+With the pacer and two threads, `surge` stalled 47.7 and 47.3%, against 26 to 37% without them ([2840](2840-what-the-work-on-storms-and-the-pool-gains.md)). The threads were a fifth busy and the disk half idle, while guests waited for room for 29 to 35 points.
+Three builds then ran in turn, in this order (processes, 32 cores). The last column is how long the machine's processors waited for real ones.
+
+| `surge` | Storming guests' stall, % | Waits for room; for a frame, points | The host's; the pool's processor time, s | Waited, s |
+|---|---|---|---|---|
+| Fan-out on two threads, no pacer | 8.1 | 1.9; 4.1 | 167; 46 | 2 |
+| The relay | 26.0 | 5.4; 15.5 | 133; 59 | 1 |
+| ce7bcd44 | 26.0 | 2.2; 18.3 | 141; 56 | 2 |
+| The relay | 17.2 | 2.0; 11.5 | 155; 68 | 19 |
+| Fan-out on two threads, no pacer | 43.6 | 4.8; 19.4 | 151; 31 | 166 |
+
+So the waits for room came from the pacer, and fan-out does not lose to the relay. The waits for a frame are [the disk's](2901-what-a-storms-tail-waits-for.md), and swamp any smaller difference.
+
+The pacer's ping followed the copy on its own connection. So it also waited for that copy to be encrypted and decrypted, which is no time on the link, and the host never had more than one or two under way.
+
+| Remedy | |
+|---|---|
+| Remove the pacer | The simulated grant p99 is over 10 ms again |
+| Go back to the relay | A node needs 60% more processor time for a byte, and the nodes are what a storm runs out of |
+| **Ping on the connection that grants and faults use** | Chosen. It times just the wait that the pacer is there to bound. On a link that is first come, first served, that is the copy's time, and where short messages pass, it is nothing |
+
+With the pool's files in memory, which takes the disk out of it, one run each:
+
+| | Storming guests' stall, % | Waits for room, points | Each `bulk` thread runs, % |
+|---|---|---|---|
+| The ping on the copy's connection | 23 | 18.2 | 27 |
+| On the urgent one, with that day's other changes | **0.6** | Under 0.1 | 55 |
+
+The pacer's unit tests give it the urgent connection themselves, so none of them would notice this mistake in its caller. Only a benchmark does.
+
+### A test that the change upset
+
+`ThirdRecord.ThirdNodesExposeTheOldDiskWithoutEtcd` then failed in one case of nine: the host served, where the test demands that it wait. Every page that it returned was right.
+My first guess was that the root's second swap, which names the new catalog, had been lost with the host's power. Waiting for that swap changed nothing. The recovery's evidence then showed a third node with the last catalog, which it had copied from the pair just in time.
+Each case now runs twice: as before, serving no stale page, and with the third nodes cut off, waiting. In the second, it may be etcd's record and not a third node's that exposes the old disk.

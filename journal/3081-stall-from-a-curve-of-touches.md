@@ -51,6 +51,26 @@ The last eight ran while the machine lost 14 s to its hypervisor, and `redis` an
 
 **Six of the eleven miss the aim, all on the safe side.** They pass over their memory in order, and the pager prefetches that, which the curve cannot know.
 
+### Squeezed to the estimate itself
+
+Afterwards two guests of each program ran at the estimated ratio, and two at that ratio over 0.8, for 125 s (processes, quiet machine). The figures are stall in percent.
+
+| | At the estimate | Beyond it |
+|---|---|---|
+| `vm-shop` | 0.08, 0.11 | 6.8, 6.8 |
+| `vm-mail` | 0.27, 0.31 | 3.4, 3.3 |
+| `vm-objects` | 0.08, 0.10 | 6.2, 6.0 |
+| `redis` | **1.20, 1.16** | 1.7, 1.7 |
+| `node` | 0.87, 0.92 | 1.3, 1.3 |
+| `sqlite` | 0.04, 0.12 | 1.1, 1.8 |
+| `pagerank` | 0.28, 0.11 | 0.36, 0.33 |
+| `sort` | 0.19, 0.48 | 0.39, 0.35 |
+| `compile` | 0.28, 0.32 | 0.62, 0.67 |
+| `clang` | 0.36, 0.29 | 0.81, 0.77 |
+| `zstd` | 0.09, 0.07 | 0.13, 0.29 |
+
+This corrects the table above. The estimate holds for `vm-shop`, and **does not hold for `redis`,** whose true ratio was taken from a noisy run. `sqlite` is within a fifth after all. So five hold and are within a fifth, five are too careful, and one is too bold.
+
 ## Why runs get no credit
 
 Under KVM the watcher knows each page, and could count a run of newly touched neighbours as one miss. But it looks every 2.5 s, and cannot see the order. A collector that marks its heap at random within that time leaves the same runs, and the credit would then make the ratio unsafe. The recorded VMs work in just such bursts. It was not built.

@@ -104,6 +104,10 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [2630 What an eviction costs the daemon, and what was removed](2630-the-cost-of-an-eviction.md) | Fewer copies and no compression of random pages; what still stands between it and the roofline |
 | [2690 Tracking by accessed bits](2690-tracking-by-accessed-bits.md) | Blocks in use are marked idle and not unmapped. No Debian kernel can do that |
 | [2691 Trims of a miss that lost](2691-trims-of-a-miss-that-lost.md) | None was kept. Not moving to a busy core only takes the wait out of stall |
+| [2930 Fewer wake-ups for an evicted page, and what limits a storm](2930-wake-ups-in-a-storm.md) | Longer batches of zeros and of evictions. At twice Kestrel's rate the disk is the limit |
+| [2931 Where the pause of a reload goes](2931-the-pause-of-a-reload.md) | The old daemon's teardown, QEMU's sleep and the loop's long turns |
+| [3052 Leaving blank pages out of a migration](3052-leaving-blank-pages-out-of-a-migration.md) | Only a paged target may be sent less, since an unpaged one's RAM need not be zeros |
+| [3054 What a migration still costs](3054-what-a-migration-still-costs.md) | The pool's reads, and a target with nothing to lend |
 
 ## Placement
 
@@ -156,6 +160,13 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [2663 The DRAM tier's share](2663-the-dram-tiers-share.md) | The tier gives way to guests sooner |
 | [2692 Promotion in relative rates gains nothing](2692-promotion-in-relative-rates.md) | At most 3% fewer faults from the pool, for an eighth more writes |
 | [2693 Why the pool works more in `servers`: a lead](2693-why-the-pool-works-more-in-servers.md) | Its nodes are no slower. A quicker warm-up probably leaves warmer pages there |
+| [2900 A reserve of free extents for storms](2900-a-reserve-of-free-extents.md) | About 8% of a large disk, for a tenth more writes |
+| [2960 The rank of a prepaged page](2960-the-rank-of-a-prepaged-page.md) | Unused ones leave before the working set |
+| [2961 Choosing pages in a short burst](2961-choosing-pages-in-a-short-burst.md) | Fewer pool misses, but storms wait for room. Not kept |
+| [2962 Filling more loans](2962-filling-more-loans.md) | Whole VMs gain in simulation, and servers do not |
+| [2963 Exchanging pages with the pool](2963-exchanging-pages-with-the-pool.md) | Promotion by relative rates alone |
+| [3050 When a process outruns the loans](3050-when-a-process-outruns-the-loans.md) | An earlier repayment, and whom the kernel kills first |
+| [3053 Minimums on a bound NUMA node](3053-minimums-on-a-bound-numa-node.md) | One that does not fit is refused |
 
 ## Disks, sockets and the loop
 
@@ -234,6 +245,9 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [2752 A busy witness spaces its batches](2752-a-busy-witness-spaces-its-batches.md) | A bound on the records that a witness takes |
 | [2754 Compactions that begin together](2754-compactions-that-begin-together.md) | Why faults waited 2.9 s, and one source at a time |
 | [2725 Pacing the copies on a host's link](2725-pacing-copies-on-a-hosts-link.md) | About 5 ms of copies are on the link at once, so grants pass |
+| [2992 Gathering the reads from a late node](2992-gathering-reads.md) | Fewer and larger messages to a node that is late |
+| [2990 etcd's reads in batches](2990-etcd-reads-in-batches.md) | Admission is twice as fast |
+| [2991 etcd's folder stops growing](2991-etcds-folder-stops-growing.md) | It levels off at 653 MiB |
 
 ## Old and wrong disks
 
@@ -279,6 +293,13 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [2780 One switch for a host's QEMU](2780-one-switch-for-a-hosts-qemu.md) | One command for every manager, with guests that run unpaged where they must |
 | [2781 Post-copy and nested guests](2781-post-copy-and-nested-guests.md) | A request for post-copy gives a pre-copy, and a nested guest arrives unpaged |
 | [2782 Not lending what unpaged guests will take](2782-not-lending-what-unpaged-guests-will-take.md) | Their untouched RAM is not free |
+| [3020 One host in one command](3020-one-host-in-one-command.md) | A standalone host from a drive or a folder |
+| [3021 Packages for Debian 12 and 13](3021-packages-for-debian-12-and-13.md) | Built and run under systemd and AppArmor |
+| [3022 Members on etcd 3.5](3022-members-on-etcd-3-5.md) | What 3.5 changes for the supervisor |
+| [3080 Watching an unpaged guest](3080-watching-an-unpaged-guest.md) | A sample of huge pages is split, since nothing else sees a KVM guest's touches |
+| [3081 Stall from a curve of touches](3081-stall-from-a-curve-of-touches.md) | Safe for ten programs of eleven, and too careful for five |
+| [3082 The working set of a paged guest](3082-the-working-set-of-a-paged-guest.md) | The same estimate, in the daemon |
+| [3083 From an alert to the tenant](3083-from-an-alert-to-the-tenant.md) | Series for each VM, by default |
 
 ## Measuring
 
@@ -308,6 +329,12 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [2750 A fleet benchmark with real sizes](2750-a-fleet-benchmark-with-real-sizes.md) | What made it untrue, and what it reports now |
 | [2753 Four hundred hosts on eight nodes](2753-four-hundred-hosts-on-eight-nodes.md) | The main job on separate machines: its time beside the limit, its phases, and why the last were last |
 | [2840 What the work on storms and the pool gains](2840-what-the-work-on-storms-and-the-pool-gains.md) | The everyday scenarios are level, and `surge` is held up by demotion |
+| [2901 What a storm's tail waits for](2901-what-a-storms-tail-waits-for.md) | The shared disk slows down; it does not pause |
+| [2902 Where one host's storm spends its time](2902-where-a-hosts-storm-spends-its-time.md) | One host's storm beside its limit |
+| [2964 Against Linux on the bare disk](2964-against-linux-on-the-bare-disk.md) | Fewer waits than Linux, each of them longer |
+| [2965 A steady state](2965-a-steady-state.md) | Traces that do not loop |
+| [2993 Four hundred hosts, and a thousand](2993-four-hundred-hosts-and-a-thousand.md) | The main job on separate machines again, and a thousand hosts |
+| [3140 The storm and the everyday, after the reserve](3140-the-storm-and-the-everyday-after-the-reserve.md) | The merged build on a quiet machine |
 
 ## Checking
 
@@ -374,7 +401,8 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [499 An outside check of streaming, limits and handover](499-an-outside-check-of-streaming-limits-and-handover.md) | No page was wrong or lost, but streaming exceeds the published budget |
 | [469 The long checks, run whole](469-the-long-checks-run-whole.md) | What the audit, the planted bugs and the stock kernels found |
 | [472 The last outside check](472-the-last-outside-check-of-0-2-0.md) | No wrong answer or loss in 50 runs that draw migrations, leases and upgrades |
-| [2811 2811 An outside check of loans, storms and fan-out](2811-an-outside-check-of-loans-storms-and-fan-out.md) | No lost page; three finds that are fixed, and two audit scenarios that fail |
+| [2811 An outside check of loans, storms and fan-out](2811-an-outside-check-of-loans-storms-and-fan-out.md) | No lost page; three finds that are fixed, and two audit scenarios that fail |
+| [3110 An outside check of sparse migrations, reloads and batched reads](3110-an-outside-check-of-sparse-migrations-reloads-and-batches.md) | One wrong answer, in a design that was then changed |
 
 ## Fixing 0.2.0
 

@@ -661,4 +661,11 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N2545](2545-n2545-a-repeated-change-reports-a-conflict.md) | A repeated change reports a conflict with its own first attempt | Open |
 | [N2664](2664-n2664-a-loan-gets-a-bound-guest-killed.md) | A loan gets a guest with `policy=bind` killed | Fixed |
 | [N2810](2810-n2810-a-copy-misses-a-write-after-the-first-check.md) | A copy misses a write after the migration's first check | Fixed |
-| [N2755](2755-reads-collapse-on-saturated-links.md) | Reads collapse on saturated links after a node's loss | Open |
+| [N2755](2755-reads-collapse-on-saturated-links.md) | Reads collapse on saturated links after a node's loss | Fixed |
+| [N2811](3051-n2811-two-orders-to-unpage-where-one-fits.md) | Two orders to unpage both pass where one fits | Fixed |
+| [N2994](2994-a-thousand-hosts-never-start.md) | A thousand hosts that start together never serve | Fixed |
+| [N2995](2995-a-thousand-hosts-after-a-power-cut.md) | A thousand hosts overwhelm etcd after a power cut | Open |
+| [N2996](2996-status-takes-healthy-nodes-for-down.md) | `status` takes healthy nodes for down in a large cluster | Open in part |
+| [N2997](2997-reads-queue-inside-the-nodes.md) | Reads queue inside the nodes after a loss | Open |
+| [N2998](2994-a-thousand-hosts-never-start.md) | A handshake that a cut has caught holds up a member's other connections | Open |
+| [N3025](3025-n3025-a-revert-under-libvirt-11-drops-limits.md) | A revert under libvirt 11 drops a guest's limits | Open |

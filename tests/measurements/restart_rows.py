@@ -9,6 +9,7 @@ It needs 16 GiB of TMPDIR.
 """
 
 import argparse
+import atexit
 import os
 import random
 import subprocess
@@ -59,6 +60,7 @@ def disk_guest(uri: str) -> Callable[[], None]:
     """QEMU's own client, which ends with this process."""
     options = f"driver=nbd,server.type=unix,server.path={uri.partition('socket=')[2]},reconnect-delay=600"
     qemu = subprocess.Popen(["qemu-io", "--image-opts", options], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    atexit.register(qemu.kill)
 
     def read_first_page() -> None:
         assert qemu.stdin and qemu.stdout

@@ -49,6 +49,8 @@ On processes, from a fresh clone, on 32 cores.
 | ce7bcd44 | 26 minutes. No failure |
 | 2b2f8578 | 36 minutes, with a cold ccache for the sanitizers. 5,763 passed, and five jobs failed. Two met a link in the changelog that is dead in the package. One showed [a cost of fan-out](2725-pacing-copies-on-a-hosts-link.md). One needs SIGHUP, and the run was started under `nohup`. One was unsteady: the upgrade from 0.2.0 gave its order while etcd was still starting, and now waits until the host needs it |
 | 479308c5 | 29 minutes. 5,775 passed, and none failed. One run before it was ended during its build, to correct a test |
+| ad88c5e7 | 29 minutes. No failure |
+| 3e601201 | 35 minutes, with a cold ccache for the sanitizers. 5,943 passed, and the formatter refused the spacing of one comment. No test failed |
 
 So there are not yet four clean runs in a row. A run on two cores was not made. The computing phase ends with one sanitized suite of 500 s, which should start first.
 `make test-quick` took 2 minutes beside other work. After N2501's fix, `thin_vm_test.SmallerDiskTest` and the test of `streaming_test` that had failed each passed their soak. Most tests that the last fixes added have not been soaked.

@@ -163,7 +163,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [2900 A reserve of free extents for storms](2900-a-reserve-of-free-extents.md) | About 8% of a large disk, for a tenth more writes |
 | [2960 The rank of a prepaged page](2960-the-rank-of-a-prepaged-page.md) | Unused ones leave before the working set |
 | [2961 Choosing pages in a short burst](2961-choosing-pages-in-a-short-burst.md) | Fewer pool misses, but storms wait for room. Not kept |
-| [2962 Filling more loans](2962-filling-more-loans.md) | Whole VMs gain in simulation, and servers do not |
+| [2962 Filling more loans](2962-filling-more-loans.md) | Whole VMs gain in simulation, but not on processes |
 | [2963 Exchanging pages with the pool](2963-exchanging-pages-with-the-pool.md) | Promotion by relative rates alone |
 | [3050 When a process outruns the loans](3050-when-a-process-outruns-the-loans.md) | An earlier repayment, and whom the kernel kills first |
 | [3053 Minimums on a bound NUMA node](3053-minimums-on-a-bound-numa-node.md) | One that does not fit is refused |

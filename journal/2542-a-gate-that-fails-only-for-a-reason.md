@@ -51,6 +51,7 @@ On processes, from a fresh clone, on 32 cores.
 | 479308c5 | 29 minutes. 5,775 passed, and none failed. One run before it was ended during its build, to correct a test |
 | ad88c5e7 | 29 minutes. No failure |
 | 3e601201 | 35 minutes, with a cold ccache for the sanitizers. 5,943 passed, and the formatter refused the spacing of one comment. No test failed |
+| 1f57d2ec | 33 minutes. 5,944 passed, and none failed |
 
 So there are not yet four clean runs in a row. A run on two cores was not made. The computing phase ends with one sanitized suite of 500 s, which should start first.
 `make test-quick` took 2 minutes beside other work. After N2501's fix, `thin_vm_test.SmallerDiskTest` and the test of `streaming_test` that had failed each passed their soak. Most tests that the last fixes added have not been soaked.

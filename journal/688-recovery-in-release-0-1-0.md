@@ -48,7 +48,7 @@ A lost page is not charged to the quota, so a write to it counts as a new page.
 | An etcd member's | The member catches up before it votes, by copying another member's disk. After a reboot it does so whatever its disk holds. It keeps its own disk until the copy is complete, and it leaves the membership only if its key is revoked. If the others have no quorum, it waits to hear from every member, and takes the newest log of all |
 
 Once a host has been started on another machine, the earlier machine refuses to start from its old disk or an empty one, and fences nobody, whether or not its replacement is running, and whatever etcd remembers.
-Only an operator [moves the host back](../docs/runbook.md#moving-a-host-to-another-machine). On one and the same machine, an old or empty disk needs no operator.
+Only an operator [moves the host back](../docs/maintenance.md#moving-a-host-to-another-machine). On one and the same machine, an old or empty disk needs no operator.
 
 Once a pool node has been started on another machine, each peer that has heard the new daemon takes nothing more from the earlier one, with or without etcd.
 
@@ -88,7 +88,7 @@ No node deletes a surviving copy because it is in doubt. A host that has lost it
 
 ## Retired machines
 
-Only an operator retires a host or a pool node, with [`host rm` or `pool rm`](../docs/runbook.md#retiring-a-host). The order is signed with the authority's key, as is one to drain, so no other key and no record in etcd can bring either about. From then on etcd takes no change from that node, and
+Only an operator retires a host or a pool node, with [`host rm` or `pool rm`](../docs/maintenance.md#retiring-a-host). The order is signed with the authority's key, as is one to drain, so no other key and no record in etcd can bring either about. From then on etcd takes no change from that node, and
 no pool node that has reached etcd since takes a request from it, or counts on it. The pool counts on a node that has drained just as little, and answers it only while it has to finish its drain again, because etcd has forgotten the end. That holds after a restart, after the loss of a disk,
 and after etcd is restored from an older backup or emptied: any one pool node that knows the order puts it back, within about a second of reaching etcd. A retired host's names and grants come back. A retired node that runs again stops as soon as it hears of it from
 etcd or the pool. Until then a retired host that is cut off from both goes on serving its own guests from its own disk.

@@ -1,4 +1,4 @@
-# The journal
+# The design journal
 
 Each entry gives a problem, the options with their figures, the wrong guesses, and the choice. An entry is true of the day
 it was written; [docs/](../docs) describes the system as it is.
@@ -421,7 +421,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 
 ## Old terms
 
-Entries keep the words and the paths of their day. Many have since been replaced by the terms of [the glossary](../docs/architecture.md#terms).
+Entries keep the words and the paths of their day. Many have since been replaced by the terms of [the manual](../docs/architecture.md#terms) and of [the source](../src/README.md).
 
 | In older entries | Now | In older entries | Now |
 |---|---|---|---|
@@ -438,3 +438,4 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | pace; pacer | eviction throttle; group-commit delay | breather; vigil | yield budget; busy polling |
 | front desk | dispatcher | a host's double | duplicate daemon |
 | to vouch for | to confirm | a storm of faults | fault schedule |
+| memory guest | paged guest | a packed page; a sealed page | compressed; encrypted |

@@ -4,7 +4,7 @@
 
 Every client of [the independent check](090-final-check.md) had used a swap disk. The pager, which serves the main job, had been checked only
 by its authors, and it is about to be spread over threads. So the audit needed a guest of its own, written from the documents and the attach
-handshake alone, that would meet a race of a microsecond and know it. The handshake is now in [the formats](../docs/formats.md#attaching-a-paged-guest).
+handshake alone, that would meet a race of a microsecond and know it. The handshake is now in [the formats](../src/attach/README.md).
 
 ## How a guest is judged
 

@@ -88,7 +88,7 @@ The format of disks has gone from 5 to 6, the protocol of messages from 4 to 5, 
 - A cluster without pool nodes needs `has_pool = false` in each host's config. `tierswap init` writes that.
 - Run `pool drain`, `pool rm` and `host rm` in a folder that has `keys/ca.key`, since their orders are signed.
 - Print a swap disk's options again with `tierswap vm show NAME --qemu`. They now say that the client is a hypervisor.
-- A program of your own that attaches as a memory guest must take its lock as [the formats](../docs/formats.md#attaching-a-paged-guest) now describe.
+- A program of your own that attaches as a memory guest must take its lock as [the formats](../src/attach/README.md) now describe.
 - Scripts must expect commands to fail where they cannot tell. `vm ls` fails while a host or etcd is down, `vm rm` without a majority of the pool, and `keys revoke` until every node has confirmed.
 - A scheduler must repeat a change that [the API](../docs/api.md#errors) answers with `overtaken`.
 - Load `packaging/alerts.yml` again, since it has new alerts.

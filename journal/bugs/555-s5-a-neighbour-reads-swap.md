@@ -24,7 +24,7 @@ What a QEMU leaves on its disk when it exits is open to other processes of its o
 
 ## Cost
 
-A program that attaches its own memory as an unprivileged user must [lock differently](../../docs/formats.md#attaching-a-paged-guest). A disk that holds one user's pages is refused to another until it is trimmed, or removed and added again.
+A program that attaches its own memory as an unprivileged user must [lock differently](../../src/attach/README.md). A disk that holds one user's pages is refused to another until it is trimmed, or removed and added again.
 
 ## Attack
 

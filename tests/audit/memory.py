@@ -1,4 +1,4 @@
-"""Memory that a host daemon pages, attached as docs/formats.md describes."""
+"""Memory that a host daemon pages, attached as src/attach/README.md describes."""
 
 import ctypes
 import fcntl

@@ -1,5 +1,6 @@
 """An unmodified Debian kernel under QEMU, driven over its serial console. See guest/."""
 
+import contextlib
 import json
 import os
 import socket
@@ -16,6 +17,7 @@ KERNEL_OPTIONS = "console=ttyS0 loglevel=4 panic=-1 no_timer_check maxcpus=1 mem
 TROUBLE = ("WRONG", "Kernel panic", "Out of memory", "I/O error", "segfault", "Oops", "BUG: Bad")
 EMULATION = ("-accel", "tcg")  # It runs anywhere.
 KVM = ("-accel", "kvm", "-cpu", "host")
+LAST_WORDS_S = 10
 
 
 def make_guest():
@@ -106,11 +108,21 @@ class LinuxGuest(Console):
     def ask(self, *requests):
         """Sends (command, arguments, descriptors...) over one monitor connection, and returns the last reply."""
         with socket.socket(socket.AF_UNIX) as connection, connection.makefile() as stream:
-            wait_until(lambda: connection.connect_ex(str(self._monitor)) == 0, self._console)
+            wait_until(lambda: connection.connect_ex(str(self._monitor)) == 0, lambda: f"the monitor. {self._fate()}")
             for command, arguments, *descriptors in ("qmp_capabilities", {}), *requests:
-                socket.send_fds(connection, [json.dumps({"execute": command, "arguments": arguments}).encode()], descriptors)
-                reply = next(reply for reply in map(json.loads, stream) if reply.keys() & {"return", "error"})
+                try:
+                    socket.send_fds(connection, [json.dumps({"execute": command, "arguments": arguments}).encode()], descriptors)
+                    reply = next(reply for reply in map(json.loads, stream) if reply.keys() & {"return", "error"})
+                except (ConnectionError, StopIteration) as error:
+                    raise AssertionError(f"The monitor closed at {command}: {error!r}. {self._fate()}") from None
             return reply
+
+    def _fate(self) -> str:
+        """For a failure's message. A QEMU that is ending gets a moment for its last words."""
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self._process.wait(LAST_WORDS_S)
+            self._reader.join(LAST_WORDS_S)
+        return f"QEMU's exit status is {self._process.returncode}, and its console ends with:\n{self._console()}"
 
     def monitor(self, command, **arguments):
         reply = self.ask((command, arguments))

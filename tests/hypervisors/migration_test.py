@@ -6,7 +6,7 @@ import unittest
 from tests.harness.cluster import Cluster
 from tests.harness.linux_guest import LinuxGuest
 from tests.harness.migration_relay import Relay
-from tests.harness.processes import TIERSWAP, run, wait_until
+from tests.harness.processes import TIERSWAP, compile_c, run, wait_until
 
 POST_COPY = [{"capability": "postcopy-ram", "state": True}]
 RETURN_PATH = [{"capability": "return-path", "state": True}]
@@ -154,6 +154,13 @@ class CheckOfATarget(PagedTest):
         target = self.start_paged("target", "-incoming", "defer")
         target.monitor("migrate-incoming", uri=self.uri)
         self.assertEqual(target.terminate(), 0)
+
+    def test_it_starts_although_a_signal_interrupts_its_polls(self) -> None:
+        """The check stops and continues QEMU while that starts, and QEMU handles SIGCONT if it has a device on its standard streams."""
+        shim = compile_c("hypervisors/interrupted_polls.c", self.cluster.scratch / "interrupted.so", "-shared", "-fPIC")
+        target = self.start_paged("target", "-incoming", "defer", between=("sh", "-c", 'LD_PRELOAD=$LD_PRELOAD:$0 exec "$@"', shim))
+        self.assertEqual(target.monitor("query-status")["status"], "inmigrate")
+        target.expect("a poll was interrupted")
 
     def test_it_keeps_its_default_monitor(self):
         target = run(*self.launcher("target"), *SMALL_TARGET, "-nographic", "-serial", "none", input="info status\nquit\n", check=False)

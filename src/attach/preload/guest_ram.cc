@@ -124,8 +124,11 @@ void submit_to_arrival_check() {
   }
   const Fd monitor(static_cast<int>(number_in(kArrivalMonitor)));
   pollfd lifeline{.fd = static_cast<int>(number_in(kArrivalLifeline))};
+  // Another thread writes the monitor's greeting about now, which stops this process. QEMU handles
+  // the SIGCONT that follows, and that interrupts even a poll which does not wait.
   if (::fcntl(lifeline.fd, F_SETOWN, ::getpid()) != 0 ||
-      ::fcntl(monitor.get(), F_SETOWN, ::getpid()) != 0 || ::poll(&lifeline, 1, 0) != 0) {
+      ::fcntl(monitor.get(), F_SETOWN, ::getpid()) != 0 ||
+      TEMP_FAILURE_RETRY(::poll(&lifeline, 1, 0)) != 0) {
     exit_with_error("the check of its migration has ended");
   }
 }

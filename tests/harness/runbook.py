@@ -1,4 +1,4 @@
-"""Runs the commands of docs/runbook.md as the page has them."""
+"""Runs the commands of docs/runbook.md and docs/maintenance.md as the pages have them."""
 
 import os
 import re
@@ -9,7 +9,8 @@ from tests.harness.processes import ROOT, TIERSWAP, run
 
 
 def commands_in(heading: str) -> str:
-    section = (ROOT / "docs/runbook.md").read_text().split(f"## {heading}\n")[1].split("\n#")[0]
+    pages = (ROOT / "docs/runbook.md").read_text() + (ROOT / "docs/maintenance.md").read_text()
+    section = pages.split(f"## {heading}\n")[1].split("\n#")[0]
     return "".join(re.findall(r"(?m)^ {4,}(\S.*\n)", section))
 
 

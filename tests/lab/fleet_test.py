@@ -12,16 +12,16 @@ from typing import Any
 
 from tests.harness.processes import TIERSWAP, tierswap
 
-SECONDS = 4
-
 
 class FleetTest(unittest.TestCase):
+    seconds = 4
+
     def setUp(self) -> None:
         scratch = Path(self.enterContext(tempfile.TemporaryDirectory(dir="/var/tmp")))
         self.result = scratch / "result.json"
         self.data = scratch / "data"
         self.data.mkdir()
-        self.command = ["bench", "fleet", "--hosts", "2", "--pool-nodes", "3", "--warmup", "0", "--seconds", str(SECONDS)]
+        self.command = ["bench", "fleet", "--hosts", "2", "--pool-nodes", "3", "--warmup", "0", "--seconds", str(self.seconds)]
         self.command += ["--dir", str(self.data), "--json", str(self.result)]
 
     def figures(self) -> Any:
@@ -35,7 +35,7 @@ class FleetTest(unittest.TestCase):
         """Work falls due at random, so these are within seven standard deviations."""
         self.assertEqual(figures["work"].keys(), pages_a_second.keys())
         for kind, rate in pages_a_second.items():
-            self.assertAlmostEqual(figures["work"][kind]["offered"] / SECONDS / rate, 1, delta=0.25, msg=kind)
+            self.assertAlmostEqual(figures["work"][kind]["offered"] / self.seconds / rate, 1, delta=0.25, msg=kind)
 
 
 class Steady(FleetTest):
@@ -47,7 +47,7 @@ class Steady(FleetTest):
         for name in ("read_us", "commit_us"):
             self.assertTrue(0 < figures[name]["p50"] <= figures[name]["p99"], name)
         self.assertTrue(0 < figures["busiest_pool_thread"] <= 3 * figures["cores_per_pool_node"])
-        reads_sent = figures["requests_per_host"]["read_segment"]["per_second"] * SECONDS * 2
+        reads_sent = figures["requests_per_host"]["read_segment"]["per_second"] * self.seconds * 2
         self.assertGreaterEqual(reads_sent, 0.9 * figures["work"]["pool_reads"]["finished"])
 
     def test_work_stays_offered_and_undone_while_the_pool_stands_still(self) -> None:
@@ -58,7 +58,7 @@ class Steady(FleetTest):
             pool = [node["pid"] for node in nodes if node["name"].startswith("pool/")]
             for pid in pool:
                 os.kill(pid, signal.SIGSTOP)
-            time.sleep(SECONDS + 1)
+            time.sleep(self.seconds + 1)
             for pid in pool:
                 os.kill(pid, signal.SIGCONT)
             bench.communicate()
@@ -74,6 +74,8 @@ class Steady(FleetTest):
 
 
 class Storm(FleetTest):
+    seconds = 30  # These count work within the measurement, so it must be much longer than any stall of `make soak`.
+
     def test_a_quarter_of_the_hosts_write_new_pages_too(self) -> None:
         tierswap(*self.command, "--storm", "--storm-rate", "16384")
         figures = self.figures()
@@ -84,11 +86,13 @@ class Storm(FleetTest):
     def test_a_small_host_frees_pages_so_that_its_storm_goes_on(self) -> None:
         tierswap(*self.command, "--storm", "--storm-rate", "8192", "--host-nvm", "16MiB", "--storm-nvm", "16MiB", "--rate", "600")
         figures = self.figures()
-        self.assertAlmostEqual(figures["work"]["pool_reads"]["offered"] / SECONDS / 1200, 1, delta=0.1)
+        self.assertAlmostEqual(figures["work"]["pool_reads"]["offered"] / self.seconds / 1200, 1, delta=0.1)
         pages_that_fit_without_a_free = 30 * 409
         self.assertGreater(figures["work"]["storm_writes"]["latency_us"]["count"] * 64, pages_that_fit_without_a_free)
 
-    def test_senders_store_all_their_segments_and_every_phase_is_timed(self) -> None:
+
+class Senders(FleetTest):
+    def test_they_store_all_their_segments_and_every_phase_is_timed(self) -> None:
         tierswap(*self.command, "--senders", "2", "--sender-size", "16MiB", "--vms", "3")
         figures = json.loads(self.result.read_text())
         self.assertEqual((figures["wrong"], figures["lost"], figures["hosts"]), (0, 0, 2))

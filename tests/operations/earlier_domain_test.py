@@ -16,8 +16,9 @@ class EarlierDomainTest(UpgradeTest, DimmTest):
         return self.boot_earlier_qemu()
 
     def boot_earlier_qemu(self, *options: object, host: int = 0, **variables: str) -> Domain:
-        emulator = Path(self.earlier).with_name("tierswap-qemu")
-        domain = Domain(self.cluster, [emulator, "-name", "web", "-m", "64,slots=2,maxmem=1G", *UUID, *options], host, **variables)
+        """Up to 0.3.0, a migration's target can exit if QEMU handles SIGCONT (N3200). It does so here, and not under libvirt."""
+        emulator = "env", "--block-signal=CONT", Path(self.earlier).with_name("tierswap-qemu")
+        domain = Domain(self.cluster, [*emulator, "-name", "web", "-m", "64,slots=2,maxmem=1G", *UUID, *options], host, **variables)
         self.enterContext(domain).monitor("query-status")
         return domain
 

@@ -52,6 +52,8 @@ On processes, from a fresh clone, on 32 cores.
 | ad88c5e7 | 29 minutes. No failure |
 | 3e601201 | 35 minutes, with a cold ccache for the sanitizers. 5,943 passed, and the formatter refused the spacing of one comment. No test failed |
 | 1f57d2ec | 33 minutes. 5,944 passed, and none failed |
+| 0e0a1c92 | 34 minutes, in CI. 5,943 passed, and one failed: a migration's target had exited as it started. That was **a bug of the product,** [N3200](bugs/3200-n3200-a-migrations-target-exits-as-it-starts.md), which hit one such start in 700 |
 
-So there are not yet four clean runs in a row. A run on two cores was not made. The computing phase ends with one sanitized suite of 500 s, which should start first.
+So there are not yet four clean runs in a row. A run on two cores was not made.
+The computing phase ended with one sanitized suite of 500 s running alone. The longest now start first; they were picked by their times without sanitizers, where `OverloadedPool` takes 95 s and the next 36 s.
 `make test-quick` took 2 minutes beside other work. After N2501's fix, `thin_vm_test.SmallerDiskTest` and the test of `streaming_test` that had failed each passed their soak. Most tests that the last fixes added have not been soaked.

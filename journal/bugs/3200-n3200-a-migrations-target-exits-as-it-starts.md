@@ -16,11 +16,12 @@ Linux would repeat the call, but a QEMU with a device on its standard streams ha
 
 ## Fix
 
-The poll is repeated. The library's other calls that a signal can interrupt either did so already, or lead to another attempt.
+The poll is repeated. The library's other calls that a signal can interrupt either did so already, or lead to another attempt. In the same loop, none of 6,807 starts then failed.
 
 ## Test
 
 `CheckOfATarget.test_it_starts_although_a_signal_interrupts_its_polls`, which fails on the build before. The harness now prints QEMU's exit status and console when a monitor closes or never opens.
+`earlier_domain_test` starts targets of earlier releases, so it blocks SIGCONT in them.
 
 ## What failed
 

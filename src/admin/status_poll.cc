@@ -3,6 +3,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "admin/tuning.h"
+#include "base/deferred.h"
 #include "base/versions.h"
 #include "io/linux/certificate.h"
 #include "io/signal.h"
@@ -10,11 +12,6 @@
 
 namespace tierswap {
 namespace {
-
-// A handshake takes this thread 2 to 4 ms. If it falls behind, connections time out and their nodes
-// seem to be down (journal/bugs/2996). So all but the first are opened one after the other.
-constexpr int64_t kConnectionsAtOnce = 64;
-constexpr Duration kTimePerFurtherConnection = 8ms;
 
 auto timed_out() { return fail(Code::unreachable, "no answer in time"); }
 
@@ -35,6 +32,7 @@ class StatusPoll {
         config_(config),
         watched_(std::move(watched)),
         unserved_(unserved),
+        timeout_(timeout),
         half_time_(loop.now() + timeout / 2),
         deadline_(loop.now() + timeout),
         progress_(loop) {}
@@ -47,6 +45,7 @@ class StatusPoll {
       start(ask_pool_node(id, config_.pool_nodes[id]));
     for (uint32_t id = 0; id < config_.etcd.size(); ++id) start(ask_etcd(id));
     while (tasks_.size() > 0 && loop_.now() < deadline_) co_await progress_.wait(deadline_);
+    while (open_calls_ > 0) co_await progress_.wait();
     for (const uint32_t id : left_) view_.pool_nodes.erase(id);
     std::erase_if(view_.hosts, [this](const auto& host) { return is_retired(host.first); });
     for (auto& [id, node] : view_.pool_nodes) {
@@ -93,17 +92,34 @@ class StatusPoll {
     progress_.notify();
   }
 
+  // A handshake takes this thread 2 to 4 ms. If it falls behind, connections time out and their
+  // nodes seem to be down (journal/bugs/2996). So it opens at most one in each turn of its loop,
+  // and while many are under way, the next waits a little for one of them to end.
+  Task<> await_turn_to_connect() {
+    const Promise<> has_connected;
+    if (const auto before = std::exchange(last_in_line_, has_connected)) co_await before->future();
+    if (connecting_ >= tuning::kStatusPollConnectionsAtOnce)
+      co_await progress_.wait_for(tuning::kStatusPollConnectionInterval);
+    loop_.post([has_connected] { has_connected.set(); });
+  }
+
   // A cached connection may merely be stale, so only the failure of a new one counts.
   Task<Result<pb::Reply>> ask_status(std::string name, std::string address) {
     pb::Request request;
     request.mutable_status();
+    ++open_calls_;
+    const Deferred ended([this] { --open_calls_; });
     for (;;) {
       std::unique_ptr<Peer> peer = std::move(connections_[{name, address}]);
       const bool is_new = !peer;
-      if (const int64_t further = is_new ? ++opened_ - kConnectionsAtOnce : 0; further > 0)
-        co_await loop_.sleep(further * kTimePerFurtherConnection);
-      if (is_new) peer = std::make_unique<Peer>(loop_, network_, name, address);
-      pb::Reply reply = co_await peer->call(request, deadline_ - loop_.now());
+      if (is_new) {
+        co_await await_turn_to_connect();
+        peer = std::make_unique<Peer>(loop_, network_, name, address);
+        ++connecting_;
+      }
+      const Time due = loop_.now() + timeout_;
+      pb::Reply reply = co_await peer->call(request, timeout_);
+      if (is_new) --connecting_;
       const Result<> answered = outcome(reply);
       if (answered) {
         note_expiry(name, peer->certificate_expiry());
@@ -111,7 +127,8 @@ class StatusPoll {
         connections_[{name, address}] = std::move(peer);
         co_return reply;
       }
-      if (is_new || loop_.now() >= deadline_) co_return fail(answered);
+      if (loop_.now() >= due) co_return timed_out();
+      if (is_new) co_return fail(answered);
     }
   }
 
@@ -228,11 +245,14 @@ class StatusPoll {
   const AdminConfig& config_;
   const NodeFilter watched_;
   const UnservedVms unserved_;
+  const Duration timeout_;  // For each node, from when it is asked.
   const Time half_time_;
-  const Time deadline_;
+  const Time deadline_;  // For etcd.
   ClusterView view_;
   std::set<std::string> asked_;
-  int64_t opened_ = 0;  // Connections.
+  size_t open_calls_ = 0;  // To nodes, with those that wait for their turn.
+  size_t connecting_ = 0;  // Calls on new connections.
+  std::optional<Promise<>> last_in_line_;
   std::vector<uint32_t> left_;
   std::set<std::string> retired_;
   std::set<uint32_t> draining_;

@@ -1,5 +1,6 @@
-// Asks every node of a cluster for its status, all at once. The nodes in admin.toml are asked
-// straight away, and any others as soon as etcd names them.
+// Asks every node of a cluster for its status, side by side. The nodes in admin.toml are asked
+// straight away, and any others as soon as etcd names them. Each has the whole timeout to answer,
+// however late its turn comes.
 #pragma once
 
 #include "admin/admin.h"

@@ -27,10 +27,14 @@ constexpr RetryPolicy kAdminChangeRetry{.delay = kAdminRetryDelay, .timeout = 0s
 // is longer than a swap-out waits for room before it is tried again.
 constexpr RetryPolicy kAdminShrinkRetry{.delay = kAdminRetryDelay, .timeout = 15s};
 
-// A status poll ends after this time, plus so much for each host. All the TLS handshakes share one
-// thread, so with many hosts none of them finishes much before the last.
+// A status poll gives a node this time, plus so much for each host, since one thread reads all
+// their answers and etcd's lists of them.
 constexpr Duration kStatusPollBaseTimeout = 1500ms;
 constexpr Duration kStatusPollTimeoutPerHost = 20ms;
+// Beyond so many new connections that have yet to answer, it opens a further one when one of them
+// ends, or else after this long, since their nodes may be silent.
+constexpr size_t kStatusPollConnectionsAtOnce = 64;
+constexpr Duration kStatusPollConnectionInterval = 8ms;
 
 // For a change of settings that another caller's has overtaken. One of them succeeds in each round.
 constexpr RetryPolicy kOvertakenChangeRetry{.delay = kAdminRetryDelay,

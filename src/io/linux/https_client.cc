@@ -1,6 +1,9 @@
 #include "io/linux/https_client.h"
 
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/connect.hpp>
@@ -49,6 +52,7 @@ struct Exchange {
   TimerId timer{};
   std::unique_ptr<Stream> stream{};
   bool shakes_hands = false;
+  bool has_late_handshake = false;
   bool sent = false;
   bool given_up = false;
   Promise<HttpAnswer> answered{};
@@ -82,6 +86,22 @@ Result<asio::ssl::context> make_client_context(const TlsFiles& files) {
   return context;
 }
 
+bool has_unacknowledged_bytes(Stream& stream) {
+  int bytes = 0;
+  return ::ioctl(stream.next_layer().native_handle(), SIOCOUTQ, &bytes) != 0 || bytes > 0;
+}
+
+// While this is on, the connection breaks once the server's kernel misses a keepalive.
+void probe_server(Stream& stream, bool on) {
+  const auto set = [&](int level, int option, int value) {
+    ::setsockopt(stream.next_layer().native_handle(), level, option, &value, sizeof value);
+  };
+  set(SOL_SOCKET, SO_KEEPALIVE, on ? 1 : 0);
+  set(IPPROTO_TCP, TCP_KEEPCNT, 1);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, tuning::kLateHandshakeProbeSeconds);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, tuning::kLateHandshakeProbeSeconds);
+}
+
 asio::awaitable<void> connect(std::shared_ptr<Server> shared, Exchange& exchange) {
   Server& server = *shared;
   const auto executor = co_await asio::this_coro::executor;
@@ -104,9 +124,11 @@ asio::awaitable<void> connect(std::shared_ptr<Server> shared, Exchange& exchange
   co_await exchange.stream->async_handshake(Stream::client,
                                             asio::redirect_error(use_awaitable, error));
   exchange.shakes_hands = false;
-  if (exchange.given_up) --server.late_handshakes;
+  if (exchange.has_late_handshake) --server.late_handshakes;
   if (error) throw boost::system::system_error(error);
-  if (exchange.given_up) server.keep(exchange.stream);
+  if (!exchange.has_late_handshake) co_return;
+  probe_server(*exchange.stream, false);
+  server.keep(exchange.stream);
 }
 
 // Before every request, since the certificate may have been revoked since the handshake.
@@ -214,11 +236,18 @@ class BeastClient final : public HttpsClient {
       exchange->give_up(std::move(why));
     };
     // A handshake costs a server as much as many calls. If its callers hung up whenever it is late,
-    // it would do nothing but greet them again, and never catch up (journal/bugs/2994).
+    // it would do nothing but greet them again, and never catch up (journal/bugs/2994). But
+    // other calls wait for a late handshake, and after a partition TCP may wait many seconds to
+    // retransmit. So it is kept only while the server's kernel answers, as a busy server's does.
     const auto time_out = [&loop = loop_, server = server_, exchange, has_sink = bool(sink)] {
-      if (!exchange->shakes_hands && (!exchange->sent || has_sink))
+      exchange->has_late_handshake =
+          exchange->shakes_hands && !has_unacknowledged_bytes(*exchange->stream);
+      if (exchange->has_late_handshake) {
+        ++server->late_handshakes;
+        probe_server(*exchange->stream, true);
+      } else if (!exchange->sent || has_sink) {
         return exchange->give_up("no answer in time");
-      if (exchange->shakes_hands) ++server->late_handshakes;
+      }
       exchange->timer =
           loop.at(loop.now() + tuning::kLateHttpsCallTimeout, [exchange] { exchange->close(); });
       exchange->fail("no answer in time");

@@ -1,9 +1,12 @@
 #include "io/linux/tls_network.h"
 
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/resource.h>
 
 #include <boost/asio/ip/tcp.hpp>
@@ -407,6 +410,61 @@ TEST_F(KeptHttpsConnection, ItsSuccessorHasANewKeyAtOnce) {
   EXPECT_EQ(call().status, 0U);
   install_next_key();
   EXPECT_EQ(call().status, 200U);
+}
+
+// Other calls wait for a handshake that is late, so one that a partition has caught must end.
+class LateHandshake : public KeptHttpsConnection {
+ protected:
+  LateHandshake() {
+    caller = HttpsClient::make(loop, "127.0.0.1:" + mute.port, files_of("caller")).value();
+  }
+
+  static void drop_packets(const Fd& socket, uint32_t from_bytes) {
+    std::array<sock_filter, 4> steps{{BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
+                                      BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, from_bytes, 0, 1),
+                                      BPF_STMT(BPF_RET | BPF_K, 0),
+                                      BPF_STMT(BPF_RET | BPF_K, UINT32_MAX)}};
+    const sock_fprog filter{steps.size(), steps.data()};
+    ASSERT_EQ(::setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  }
+
+  // The socket that is connected to the mute port, or -1.
+  int callers_end() const {
+    for (int socket = 0; socket < 1024; ++socket) {
+      sockaddr_in other{};
+      socklen_t size = sizeof other;
+      if (::getpeername(socket, reinterpret_cast<sockaddr*>(&other), &size) == 0 &&
+          other.sin_family == AF_INET && std::to_string(ntohs(other.sin_port)) == mute.port)
+        return socket;
+    }
+    return -1;
+  }
+
+  MutePort mute;
+};
+
+TEST_F(LateHandshake, EndsWithItsCallIfItHasNotReachedTheServer) {
+  drop_packets(mute.socket, 100);  // Only those that open a TCP connection are shorter.
+  EXPECT_EQ(loop.run(caller->post("/", "", 100ms)).status, 0U);
+  EXPECT_EQ(callers_end(), -1);
+}
+
+// The caller's loop stands still after the cut, so no timer of its own can end the handshake.
+TEST_F(LateHandshake, EndsOnceTheServerIsCutOff) {
+  ASSERT_EQ(::fcntl(mute.socket.get(), F_SETFL, O_NONBLOCK), 0);
+  Fd servers_end;
+  // A call that times out before it has connected leaves no handshake.
+  for (int calls = 0; calls < 100 && callers_end() < 0; ++calls) {
+    EXPECT_EQ(loop.run(caller->post("/", "", 100ms)).status, 0U);
+    servers_end = Fd(::accept4(mute.socket.get(), nullptr, nullptr, SOCK_CLOEXEC));
+  }
+  pollfd broken{.fd = callers_end()};
+  ASSERT_GE(broken.fd, 0);
+  drop_packets(servers_end, 0);
+  ASSERT_EQ(::poll(&broken, 1, 60'000), 1);
+
+  const Future<HttpAnswer> next = caller->post("/", "", 60s);
+  run_until([&] { return callers_end() >= 0; });
 }
 
 }  // namespace

@@ -130,6 +130,8 @@ constexpr size_t kMaxIdleHttpsConnections = 8;
 constexpr Duration kLateHttpsCallTimeout = 10s;
 // How often the next call looks whether such a connection's handshake has ended.
 constexpr Duration kLateHandshakePollInterval = 20ms;
+// Between TCP's keepalives during that handshake, and the wait for each. Linux has none shorter.
+constexpr int kLateHandshakeProbeSeconds = 1;
 
 // How much of a long HTTPS answer is read at a time: one TLS record. Beast's default is 512 bytes.
 constexpr size_t kHttpsReadBytes = 16 * kKiB;

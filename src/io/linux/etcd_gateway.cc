@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "io/linux/authority_key.h"
-#include "io/linux/tuning.h"
 #include "io/on_worker.h"
 #include "io/patience.h"
 #include "io/yield_budget.h"
@@ -37,7 +36,7 @@ Result<std::unique_ptr<EtcdGateway>> EtcdGateway::make(LinuxLoop& loop,
   gateway->root_ = etcd_root(options.cluster);
   gateway->veto_key_ = options.veto_key;
   gateway->extra_patience_ = options.extra_patience;
-  gateway->preferred_member_ = loop.random() % options.members.size();
+  gateway->failover_ = {options.members.size(), loop.random() % options.members.size()};
   for (const std::string& address : options.members) {
     auto client = HttpsClient::make(loop, address, options.tls);
     if (!client) return fail(client);
@@ -64,21 +63,21 @@ Task<Result<json>> EtcdGateway::call(std::string method, json request, Kind kind
 Task<Result<json>> EtcdGateway::ask_members(const std::string& method, const json& request,
                                             Kind kind, bool& may_have_changed) {
   std::string last_error;
-  Duration timeout = kind == Kind::read && members_.size() > 1 ? tuning::kEtcdReadTimeout
-                                                               : tuning::kEtcdSlowCallTimeout;
-  if (kind == Kind::change && is_patient_ && !has_given_up_)
-    timeout = Patience::kPatienceWithSilence;
-  const size_t first = preferred_member_;
+  const bool waits_long = kind == Kind::change && is_patient_ && !has_given_up_;
+  const size_t first = failover_.preferred();
   for (size_t tried = 0; tried < members_.size(); ++tried) {
     const size_t index = (first + tried) % members_.size();
+    const Time asked = loop_->now();
+    const Duration timeout =
+        waits_long ? Patience::kPatienceWithSilence : failover_.timeout(kind, asked);
     const HttpAnswer answer = co_await members_[index].client->post("/v3/" + method, request.dump(),
                                                                     timeout + extra_patience_);
     json reply = co_await parsed(*loop_, answer.body);
     if (answer.status == kHttpOk && reply.is_object()) {
-      preferred_member_ = index;
+      failover_.note_answer(index, kind, asked, loop_->now());
       co_return Result<json>(std::in_place, std::move(reply));
     }
-    preferred_member_ = (index + 1) % members_.size();
+    failover_.note_failure(index);
     last_error = "etcd at " + members_[index].address + ": " +
                  (reply.is_object() ? reply.value("error", answer.body) : answer.body);
     may_have_changed = kind == Kind::change && answer.sent;

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "io/linux/etcd_failover.h"
 #include "io/linux/etcd_requests.h"
 #include "io/linux/https_client.h"
 
@@ -31,12 +32,12 @@ class EtcdGateway final : public KeyValue {
   OperatorKey& operator_key() override { return *operator_key_; }
 
   // Any call of etcd's API, such as "cluster/member/list". A change is never sent twice.
-  enum class Kind : uint8_t { read, long_read, change };
+  using Kind = EtcdFailover::Kind;
   Task<Result<nlohmann::json>> call(std::string method, nlohmann::json request, Kind kind);
 
   // Of the member that it asks first.
   std::optional<std::chrono::sys_seconds> certificate_expiry() const {
-    return members_[preferred_member_].client->certificate_expiry();
+    return members_[failover_.preferred()].client->certificate_expiry();
   }
 
  private:
@@ -59,7 +60,7 @@ class EtcdGateway final : public KeyValue {
   Duration extra_patience_{};
   std::unique_ptr<OperatorKey> operator_key_;
   std::vector<Member> members_;
-  size_t preferred_member_ = 0;
+  EtcdFailover failover_{1, 0};
 };
 
 }  // namespace tierswap

@@ -16,6 +16,7 @@
 #include "admin/setup/authority.h"
 #include "base/limits.h"
 #include "daemon/files.h"
+#include "io/linux/etcd_gateway.h"
 #include "io/linux/fd.h"
 #include "io/linux/https_server.h"
 #include "io/linux/scratch_folder.h"
@@ -410,6 +411,22 @@ TEST_F(KeptHttpsConnection, ItsSuccessorHasANewKeyAtOnce) {
   EXPECT_EQ(call().status, 0U);
   install_next_key();
   EXPECT_EQ(call().status, 200U);
+}
+
+using BusyEtcdMembers = KeptHttpsConnection;
+
+TEST_F(BusyEtcdMembers, AreGivenLongerForAReadAfterASlowAnswer) {
+  certify("server", "etcd\\/0", "-CA ca.pem -CAkey ca.key -addext subjectAltName=IP:127.0.0.1");
+  start_server();
+  const auto answer = [](Loop* own, HttpRequest /*request*/) -> Task<HttpAnswer> {
+    co_await own->sleep(tuning::kEtcdReadTimeout + 100ms);
+    co_return HttpAnswer{.status = 200, .body = "{}"};
+  };
+  http.emplace(loop, std::bind_front(answer, &loop));
+  const auto etcd =
+      EtcdGateway::make(loop, {{address, address}, files_of("caller"), "test", folder / "ca.pem"});
+  ASSERT_TRUE(etcd);
+  run_until([&] { return loop.run((*etcd)->list("pool/")) && loop.run((*etcd)->get("era")); });
 }
 
 // Other calls wait for a handshake that is late, so one that a partition has caught must end.

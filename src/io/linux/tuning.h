@@ -124,6 +124,11 @@ constexpr Duration kEtcdReadTimeout = 1s;
 // For listing a prefix, which may be large, for a change, which waits for a quorum's sync, and for
 // a read from the only member, since there is no next one to try.
 constexpr Duration kEtcdSlowCallTimeout = 3s;
+// A read or a list that is answered after the first time shows that etcd is busy. For the second
+// time, all reads then have the longer timeout. It is no longer than that timeout, so that an
+// outage costs only one such wait, as kRivalAnswerTime assumes.
+constexpr Duration kBusyEtcdAnswerTime = kEtcdReadTimeout / 2;
+constexpr Duration kBusyEtcdTime = kEtcdSlowCallTimeout;
 // Connections to one server that are kept open. A starting host makes about four calls at a time.
 constexpr size_t kMaxIdleHttpsConnections = 8;
 // A call that has timed out keeps its connection for this long, in case the server is only busy.

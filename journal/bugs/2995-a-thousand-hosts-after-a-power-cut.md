@@ -1,6 +1,6 @@
 # 2995. A thousand hosts overwhelm etcd after a power cut
 
-**Open.** It was tried once, and has no test.
+**Open in part.** A collapse of this kind was reproduced in simulation, and now needs a much slower etcd. The run on separate machines has not been repeated.
 
 ## What happened
 
@@ -26,10 +26,43 @@ The members also copy each other's disks and confirm each other's answers throug
 
 The same limit showed before the cut. When all 1,000 hosts admitted VMs at once, two thirds of them had calls fail with "no answer in time", and repeated them.
 
-## What is left to try
+## In simulation
 
-- Have a starting host read etcd again only after a pause that grows with the time that the last read took.
-- Let a read's timeout grow while all members are late, as that of a pool read does.
+`BusyEtcd.EveryHostServesAfterAGeneralPowerCut` starts real shards with one swap disk each. Three members work through their calls in order, also those whose callers have gone, and a swap costs three reads. The pool returns after 15 s, and the lease takes 33 s more.
+The model leaves out handshakes, the pool's own calls, and the daemon's calls outside its shard. Its rate is a parameter: by the estimate above, one proxy answers three reads a second for each of 1,000 hosts.
+
+The table has the time until all of 50 hosts served, or how many did after 300 s. Each is one run.
+
+| Reads a second for each host | 3 | 2.2 | 1.6 | 1.2 |
+|---|---|---|---|---|
+| Before | 70 s | 7 hosts | 7 hosts | |
+| The survey pauses for four times as long as its last round took | 69 s | 6 hosts | 1 host | |
+| So does the check for retirement | 66 s | 104 s | None | |
+| A read always has 3 s | 64 s | 72 s | 206 s | |
+| **A read has 3 s for 3 s after a slow answer** | | 71 s | 84 s | 117 s |
+| The same for 10 s | | 71 s | 86 s | 124 s |
+| The same for 3 s, with both pauses | | 65 s | 80 s | 99 s |
+
+**The first guess, the survey's pace, was wrong.** Each of a host's loops has one call open, so it slows down by itself while its calls are answered. The collapse begins when the queue is a second long: a read then costs up to three members their work, and brings no answer.
+
+## The change
+
+`EtcdFailover` gives reads the 3 s of other calls, for 3 s after a read or a list was answered in more than half a second. A member that answers a read after more than a second is left for the next, as it was before.
+Silence changes nothing. So a member that is down is still left after a second, and an outage right after a slow answer costs one wait of 3 s, as a swap's does. A fixed 3 s would have slowed every failover.
+The pauses gain too little to be worth a later notice of a retirement. Recovery's code is unchanged.
+
+| 30 hosts, in simulation | Before: hosts that served after 180 s | After: time until all served |
+|---|---|---|
+| 2 reads a second for each | 1 to 7, in 6 seeds | 68 to 78 s, in 30 seeds |
+| 1.8 | 1 to 6, in 5 seeds | 74 to 81 s, in 5 seeds |
+| 1.4 | 1 to 7, in 5 seeds | 92 to 99 s in 4 seeds. In the fifth, 19 served after 180 s |
+
+## What is left
+
+The collapse returns once the queue is over 3 s long, and nothing shows on which side of that a real thousand hosts are.
+
+- Repeat the run on separate machines.
 - Give the members' own calls a thread of the proxy, and the nodes' calls several.
+- Have the proxy drop a read whose caller has stopped waiting.
 
 Until then, start the hosts of a large cluster in groups, once the pool serves. That has not been measured either.

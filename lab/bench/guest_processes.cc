@@ -31,8 +31,6 @@ GuestProcesses::GuestProcesses(const Scenario& scenario, const std::vector<Guest
       clock_(sizeof(RunClock), kShared),
       tallies_(guests.size() * sizeof(Tally), kShared),
       events_(guests.size() * events_each_ * sizeof(Event), kShared) {
-  for (const PlannedFault& fault : scenario.faults)
-    outages_.push_back({fault.at, fault.at + fault.lasts + PlannedFault::kAftermath});
   start_afresh();
 }
 
@@ -60,7 +58,7 @@ std::span<const Event> GuestProcesses::events(const GuestSpec& guest) const {
 }
 
 Recorder GuestProcesses::recorder_of(const GuestSpec& guest) const {
-  return {clock(), tallies_.as<Tally>()[guest.index], room_for_events(guest), outages_};
+  return {clock(), tallies_.as<Tally>()[guest.index], room_for_events(guest)};
 }
 
 Result<> GuestProcesses::fork(const GuestSpec& guest, const Service& service) {

@@ -37,7 +37,6 @@ class GuestProcesses {
   const Scenario& scenario_;
   const std::vector<GuestSpec>& guests_;
   const uint64_t events_each_;
-  std::vector<Outage> outages_;
   AnonymousMemory clock_;
   AnonymousMemory tallies_;
   AnonymousMemory events_;

@@ -30,7 +30,6 @@ void Recorder::count_stall(const WaitSteps& steps, Time until) {
   const Duration measured = clock_.measured(from, until);
   tally_.stalled += measured;
   if (measured > kShortestFault) tally_.faults.record(measured);
-  if (is_due_to_outage(from, until)) return count_causes({{WaitCause::outage, from}}, until);
   count_causes(steps, until);
 }
 
@@ -44,14 +43,6 @@ void Recorder::count_causes(const WaitSteps& steps, Time until) {
     tally_.causes[cause] += {measured, is_long ? measured : 0s, counted[cause] ? 0U : 1U};
     counted.set(cause);
   }
-}
-
-bool Recorder::is_due_to_outage(Time from, Time until) const {
-  return until - from >= kShortestOutageWait &&
-         std::ranges::any_of(outages_, [&](const Outage& outage) {
-           return clock_.scenario_time(from) < outage.until &&
-                  clock_.scenario_time(until) > outage.from;
-         });
 }
 
 void Recorder::count_swap_out(Time chosen) {

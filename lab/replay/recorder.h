@@ -12,23 +12,14 @@
 
 namespace tierswap {
 
-// In scenario time: from a node's failure until guests should have got over it.
-struct Outage {
-  Duration from;
-  Duration until;
-};
-
 class Recorder {
  public:
   static constexpr Duration kShortestFault = 2us;
   static constexpr Duration kLongWait = 1ms;
-  // A shorter wait keeps its own causes, even during an outage.
-  static constexpr Duration kShortestOutageWait = 50ms;
 
   // With no room for `events`, none are recorded.
-  Recorder(const RunClock& clock, Tally& tally, std::span<Event> events,
-           std::span<const Outage> outages = {})
-      : clock_(clock), tally_(tally), events_(events), outages_(outages) {}
+  Recorder(const RunClock& clock, Tally& tally, std::span<Event> events)
+      : clock_(clock), tally_(tally), events_(events) {}
 
   const RunClock& clock() const { return clock_; }
   Tally& tally() { return tally_; }
@@ -53,12 +44,10 @@ class Recorder {
  private:
   void count_stall(const WaitSteps& steps, Time until);
   void count_causes(const WaitSteps& steps, Time until);
-  bool is_due_to_outage(Time from, Time until) const;
 
   const RunClock& clock_;
   Tally& tally_;
   std::span<Event> events_;
-  std::span<const Outage> outages_;
 };
 
 }  // namespace tierswap

@@ -31,7 +31,6 @@ enum class WaitCause : uint8_t {
   first_touch,
   free,
   swap_in,
-  outage,
   unfinished,
 };
 
@@ -63,7 +62,6 @@ inline constexpr auto kWaitCauses = std::to_array<WaitCauseName>({
     {"first_touch", "First touches"},
     {"free", "Frees"},
     {"swap_in", "Swap-ins from a disk"},
-    {"outage", "Long waits while a node has failed"},
     {"unfinished", "Waits that never ended"},
 });
 static_assert(kWaitCauses.size() == std::to_underlying(WaitCause::unfinished) + 1);

@@ -36,8 +36,7 @@ struct SplittingAWait : testing::Test {
   FaultStamps stamps{};
   RunClock clock{0s, 100s};
   Tally tally;
-  const std::array<Outage, 1> outages{{{10s, 20s}}};
-  Recorder recorder{clock, tally, {}, outages};
+  Recorder recorder{clock, tally, {}};
 };
 
 TEST_F(SplittingAWait, EachStepLastsUntilTheNextAndAReadResumesAfterTheHandoff) {
@@ -78,13 +77,18 @@ TEST_F(SplittingAWait, TheWarmUpIsLeftOut) {
   EXPECT_EQ(causes(), (std::map<WaitCause, int>{{pool_read, 40}}));
 }
 
-TEST_F(SplittingAWait, OnlyLongWaitsDuringAnOutageAreBlamedOnIt) {
+TEST_F(SplittingAWait, ALongWaitKeepsItsOwnCauses) {
   wait(5'000'000, 6'000'000);
+  stamp(FaultStep::received, 9'900'010);
+  stamp(FaultStep::room, 9'900'015);
   wait(9'900'000, 11'000'000);
   wait(14'000'000, 14'000'003);
   wait(15'000'000, 15'000'100);
-  EXPECT_EQ(causes(), (std::map<WaitCause, int>{
-                          {minor_fault, 3}, {unseen_fault, 1'000'100}, {outage, 1'100'000}}));
+  EXPECT_EQ(causes(), (std::map<WaitCause, int>{{delivery, 10},
+                                                {lookup, 5},
+                                                {room, 1'099'985},
+                                                {minor_fault, 3},
+                                                {unseen_fault, 1'000'100}}));
 }
 
 }  // namespace

@@ -56,6 +56,9 @@ class SystemCallTest(PagedTest):
     def test_every_kind_of_read_is_right_while_its_pages_are_evicted(self):
         self.check("reads")
 
+    def test_a_9p_share_may_ask_for_a_files_generation(self) -> None:
+        self.assertNotIn("refused", self.check("generation").stderr)
+
     def test_reads_through_libaio_are_right_while_their_pages_are_evicted(self):
         self.check("aio")
 

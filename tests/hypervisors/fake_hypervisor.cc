@@ -1,13 +1,15 @@
 // Maps RAM as QEMU does, for `tierswap run` to page, and then uses it in the ways that could pin a
 // page or free it. It prints the first expectation that fails, and exits with 1.
 //
-//     fake_hypervisor reads|aio|uring|errors|descriptors|threads|refusals|advice|unmap|boot FILE
+//     fake_hypervisor CHECK FILE
 //
+// main() lists the checks.
 // Block n of FILE, which is as large as the RAM, is filled with the 64-bit number n + 1. `boot`
 // ignores the file: it maps only 2 MiB, touches it, and prints "up".
 #include <fcntl.h>
 #include <liburing.h>
 #include <linux/aio_abi.h>
+#include <linux/fs.h>
 #include <pthread.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
@@ -307,6 +309,13 @@ void check_refusals(const char* path) {
   check_uring_refusals(fd);
 }
 
+// QEMU's 9p server asks this of each file. Not every file system knows it.
+void check_generation(const char* path) {
+  const int fd = open(path, O_RDONLY);
+  long generation = 0;
+  expect(ioctl(fd, FS_IOC_GETVERSION, &generation) == 0 || errno == ENOTTY);
+}
+
 // The C library's MADV_DONTNEED is the balloon's, and frees. The kernel's own keeps shared memory.
 void check_advice() {
   for (size_t page = 0; page < kPages; ++page) std::ranges::fill(ram[page].words, page + 1);
@@ -346,6 +355,7 @@ int main(int argc, char** argv) {
   if (check == "descriptors") check_deep_queue(argv[2]);
   if (check == "threads") check_thread_limit(argv[2]);
   if (check == "refusals") check_refusals(argv[2]);
+  if (check == "generation") check_generation(argv[2]);
   if (check == "advice") check_advice();
   if (check == "unmap") check_unmap();
 }

@@ -50,6 +50,7 @@ constexpr std::array kHarmlessIoctls{
     Ioctls{0x0301, 0x0301},  // HDIO_GETGEO.
     Ioctls{0x5326, 0x5329},  // A CD drive's status and door.
     all_of_type('f'),        // Files: flags and extents.
+    Ioctls{0x7601, 0x7601},  // FS_IOC_GETVERSION, by which 9p tells a file from a former one.
     all_of_type('X'),        // XFS.
     all_of_type(0x94),       // Cloning of files.
     all_of_type('E'),        // Input devices.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/limits.h"
+#include "host/pager/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -11,8 +12,6 @@ namespace {
 // So a job reads this many at a time, and ends after this long.
 constexpr uint32_t kAccessedBitsAtOnce = 64;
 constexpr Duration kMaxScanJobTime = 300us;
-// What a guest touches as it boots or arrives says little about its working set.
-constexpr Duration kTimeToBoot = 2min;
 
 }  // namespace
 
@@ -30,7 +29,7 @@ Task<> AccessTracker::scan_loop() {
 }
 
 Task<> AccessTracker::sample_loop() {
-  co_await loop_.sleep(kTimeToBoot);
+  co_await loop_.sleep(tuning::kTimeToBoot);
   for (;;) {
     for (const PageRange piece : meter_.pieces()) co_await scan(piece);
     meter_.begin_window();

@@ -218,6 +218,27 @@ constexpr Duration kMaxPauseAfterFailedCollapse = 60s;
 // A split fails if a thread of the guest faults on that huge page in the same microsecond.
 constexpr int kMaxSplitTries = 3;
 
+// The sample for the working set. See journal/3082.
+
+// What a guest touches as it boots or arrives says little about its working set.
+constexpr Duration kTimeToBoot = 2min;
+// With so many pieces, the sample's error is about 4% of the RAM. Once an hour each splits its huge
+// page, whose small pages then fault. That takes about 0.25 s of the guest's time in all.
+constexpr uint32_t kWorkingSetPieces = 128;
+// Where pages are small, only the sample faults. These keep it within a sixteenth of the memory,
+// and each piece within one huge page.
+constexpr uint32_t kPagesPerSampledPage = 16;
+constexpr uint32_t kMaxWorkingSetPiecePages = 512;
+// The estimate is for half of the usual stall target, on flash, so that advice errs on the safe
+// side.
+constexpr double kWorkingSetStall = 0.005;
+constexpr Duration kWorkingSetReadTime = 80us;
+// In a shorter window, a guest that only pauses would seem to need nothing.
+constexpr Duration kMinWorkingSetWindow = 1min;
+// Each window leaves the earlier ones this share of their weight, so the estimate follows a change
+// of work within a few hours.
+constexpr double kWeightOfEarlierWindows = 0.5;
+
 // Sharing memory.
 
 // The stall that a miss is taken to cause: the time that the daemon saw, up to a bound that keeps

@@ -4,35 +4,24 @@
 #include <bit>
 #include <random>
 
+#include "host/pager/tuning.h"
+
 namespace tierswap {
-namespace {
-
-// Each sampled page that is in use costs the guest a minor fault an hour. The sample is at most a
-// sixteenth of its memory, and at most 256 MiB. With so many pieces, its error is about 4% of the
-// RAM.
-constexpr uint32_t kPieces = 128;
-constexpr uint32_t kPagesPerSampledPage = 16;
-constexpr uint32_t kLargestPiece = 512;
-// The estimate is for half of the usual stall target, on flash.
-constexpr double kWorkingSetStall = 0.005;
-constexpr Duration kWorkingSetReadTime = 80us;
-constexpr Duration kShortestWindow = 1min;
-constexpr double kWeightOfEarlierWindows = 0.5;
-
-}  // namespace
 
 // A guest's memory has structure at powers of two, so the pieces are not evenly spaced.
-WorkingSetMeter::WorkingSetMeter(uint32_t pages) : curve_(pages, kWeightOfEarlierWindows) {
+WorkingSetMeter::WorkingSetMeter(uint32_t pages) : curve_(pages, tuning::kWeightOfEarlierWindows) {
   const uint32_t length =
-      std::min(std::bit_floor(pages / kPagesPerSampledPage / kPieces), kLargestPiece);
+      std::min(std::bit_floor(pages / tuning::kPagesPerSampledPage / tuning::kWorkingSetPieces),
+               tuning::kMaxWorkingSetPiecePages);
   if (length == 0) return;
   const uint32_t places = pages / length;
   std::minstd_rand random(pages);
-  for (uint32_t part = 0; part < kPieces; ++part) {
-    const uint64_t place = uint64_t{part} * places / kPieces + random() % (places / kPieces);
+  for (uint32_t part = 0; part < tuning::kWorkingSetPieces; ++part) {
+    const uint64_t place = uint64_t{part} * places / tuning::kWorkingSetPieces +
+                           random() % (places / tuning::kWorkingSetPieces);
     pieces_.push_back({static_cast<PageNo>(place * length), length});
   }
-  is_touched_.resize(size_t{kPieces} * length);
+  is_touched_.resize(size_t{tuning::kWorkingSetPieces} * length);
 }
 
 void WorkingSetMeter::on_scan(PageRange pages, const std::vector<bool>& touched) {
@@ -58,11 +47,9 @@ void WorkingSetMeter::end_step(size_t step) {
   const double idle = static_cast<double>(std::ranges::count(is_touched_, false)) * curve_.pages() /
                       static_cast<double>(is_touched_.size());
   curve_.add(step, std::exchange(idle_pages_, idle), idle);
-  if (!has_seen_a_touch_ || TouchCurve::kAges.at(step) < kShortestWindow) return;
-  needed_pages_ =
-      curve_.frames_for(kWorkingSetStall, kWorkingSetReadTime).transform([](double frames) {
-        return static_cast<uint32_t>(frames);
-      });
+  if (!has_seen_a_touch_ || TouchCurve::kAges.at(step) < tuning::kMinWorkingSetWindow) return;
+  needed_pages_ = curve_.frames_for(tuning::kWorkingSetStall, tuning::kWorkingSetReadTime)
+                      .transform([](double frames) { return static_cast<uint32_t>(frames); });
 }
 
 }  // namespace tierswap

@@ -79,7 +79,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: '{{ or $labels.domain "A VM that `tierswap status` names" }}{{ with $labels.uuid }} ({{ . }}){{ end }} thrashes on {{ $labels.instance }}. See THRASHING.'
+          summary: '{{ or $labels.domain "A VM that `tierswap status` names" }}{{ with $labels.uuid_prefix }} (UUID {{ . }}-...){{ end }} thrashes on {{ $labels.instance }}. See THRASHING.'
 
       - alert: TierswapWriteBudgetSpent
         expr: max_over_time(tierswap_throttled_vms{limit="write_budget"}[1m]) > 0

@@ -10,6 +10,7 @@ from tests.harness.processes import wait_until
 from tests.operations.operator_test import fetch
 
 UUID = "3dd750ce-0910-44d0-9493-525c0be4e600"
+UUID_PREFIX = "3dd750ce-0910"
 MIB = 1 << 20
 
 
@@ -26,9 +27,21 @@ class TenantMetrics(unittest.TestCase):
             with IdleQemu(self.cluster, [EMULATOR, "-name", "guest=web", "-uuid", UUID, "-m", "32"], host) as qemu:
                 self.assertEqual(qemu.paged_bytes(), 32 * MIB)
                 own = [name for name in self.series(host) if name.startswith("vm_")]
-                self.assertIn(f'vm_stall_cause{{domain="web",uuid="{UUID}",vm="web@{host}",cause="none"}}', own)
-                self.assertEqual([name for name in own if f'domain="web",uuid="{UUID}"' not in name], [])
+                self.assertIn(f'vm_stall_cause{{domain="web",uuid_prefix="{UUID_PREFIX}",vm="web@{host}",cause="none"}}', own)
+                self.assertEqual([name for name in own if f'domain="web",uuid_prefix="{UUID_PREFIX}"' not in name], [])
                 self.assertLessEqual(len(own), 14)
+
+    def test_nothing_in_them_lets_a_stranger_pass_for_the_guest(self) -> None:
+        def weight_on_arrival(name: str, uuid: str) -> object:
+            with IdleQemu(self.cluster, [EMULATOR, "-name", name, "-uuid", uuid, "-m", "32", "-incoming", "defer"], host=1) as qemu:
+                qemu.paged_bytes()
+                return self.cluster.vm(f"{name}@1")["weight"]
+
+        self.enterContext(IdleQemu(self.cluster, [EMULATOR, "-name", "web", "-uuid", UUID, "-m", "32"], WEIGHT="4")).paged_bytes()
+        shown = max(re.findall(rf"{UUID[:8]}[-0-9a-f]*", " ".join(self.series(0))), key=len)
+        guess = shown + "00000000-0000-4000-8000-000000000000"[len(shown):]
+        self.assertEqual(weight_on_arrival("stranger", guess), 1)
+        self.assertEqual(weight_on_arrival("renamed", UUID), 4)
 
     def test_an_unpaged_guests_memory_is_counted_on_its_host(self) -> None:
         with IdleQemu(self.cluster, [QEMU, "-name", "plain", "-m", "64", "-mem-prealloc"]) as qemu:

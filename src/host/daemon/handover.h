@@ -4,7 +4,8 @@
 //
 // Two tenants' domains may have one name, and any host may add a VM of any name. So each end proves
 // that it knows the guest's UUID, in a way that is of no use to a third host. Without a UUID, only
-// a VM that the user has named is asked.
+// a VM that the user has named is asked. The two ends share no other secret, so nothing that a
+// stranger or another host can read may have a whole UUID. See journal/3290.
 //
 // A domain may change its name, and an unpaged one may have no VM. So if no VM of its name has it,
 // every host is asked for the guest of that UUID. So is every known host while etcd is silent.

@@ -2,6 +2,7 @@
 
 #include "api/resources.h"
 #include "base/limits.h"
+#include "host/daemon/tuning.h"
 #include "host/pager/memory_endpoint.h"
 
 namespace tierswap {
@@ -39,8 +40,9 @@ std::map<uint64_t, Labels> domains_of(const pb::ShardStatus& shard, const GuestR
     std::optional<pb::GuestRecord> record = records.read(vm.spec().name());
     if (!record || !is_record_of(vm.spec(), *record)) record.emplace();
     // A launcher may have named any text as the UUID.
+    const std::string uuid = api::parse_uuid(record->start().uuid()).value_or("");
     const Labels domain = {{"domain", guest_name_of(vm.spec().name())},
-                           {"uuid", api::parse_uuid(record->start().uuid()).value_or("")}};
+                           {"uuid_prefix", uuid.substr(0, tuning::kPublicUuidCharacters)}};
     domains.try_emplace(vm.spec().id(), domain);
     for (const auto& [name, id] : record->dimms()) domains[id] = domain;
   }

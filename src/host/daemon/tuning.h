@@ -70,6 +70,9 @@ constexpr uint64_t kMaxSwapRateBytes = 1024 * kGiB;
 // A guest that is restored on its host within this time after it was saved keeps its limits.
 constexpr Duration kGuestRecordLifetime = 7 * 24h;
 constexpr Duration kGuestRecordSweepInterval = 1h;
+// The metrics, which anybody may read, show only so much of a guest's UUID, since a handover takes
+// the whole as proof. These 48 bits tell guests apart, and leave 74 random ones to guess.
+constexpr size_t kPublicUuidCharacters = 13;
 // A guest that arrives waits this long for etcd and its source's daemon, which may be restarting.
 constexpr Duration kHandoverTimeout = 5s;
 // For this much of that time, only the hosts that have a VM of the guest's name are asked.

@@ -11,7 +11,7 @@ from tests.harness.processes import run
 class InstalledEtcd(unittest.TestCase):
     def test_etcds_variables_do_not_stop_a_cluster(self) -> None:
         with mock.patch.dict(os.environ, ETCD_NAME="default", ETCD_DATA_DIR="/nonexistent"), Cluster(etcd_nodes=1) as cluster:
-            self.assertTrue(cluster.status()["healthy"])
+            cluster.wait_healthy()
 
     def test_another_version_is_refused(self) -> None:
         with Cluster(etcd_nodes=1) as cluster:

@@ -8,9 +8,10 @@
 namespace tierswap {
 namespace {
 
-// What each miss of an LRU costs a guest besides the read, with the minor faults of its scans. It
-// is fitted to the recorded programs of `servers`: see journal/3081.
-constexpr Duration kStallPerMiss = 110us;
+// What a fault costs a guest besides the read, with the minor faults of its scans. It is the most
+// among the recorded programs of `servers`. Every miss of an LRU is charged that much, since the
+// pager may spare a guest none of them. See journal/3291.
+constexpr Duration kStallPerMiss = 150us;
 // A guest keeps some of its frames vacant, and a sample may err by a few percent.
 constexpr double kUsableShareOfFrames = 0.97;
 constexpr int kBisections = 20;

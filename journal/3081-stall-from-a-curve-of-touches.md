@@ -71,6 +71,8 @@ Afterwards two guests of each program ran at the estimated ratio, and two at tha
 
 This corrects the table above. The estimate holds for `vm-shop`, and **does not hold for `redis`,** whose true ratio was taken from a noisy run. `sqlite` is within a fifth after all. So five hold and are within a fifth, five are too careful, and one is too bold.
 
+[3291](3291-what-a-miss-costs.md) finds the cause for `redis`, and raises the constant to 150 µs.
+
 ## Why runs get no credit
 
 Under KVM the watcher knows each page, and could count a run of newly touched neighbours as one miss. But it looks every 2.5 s, and cannot see the order. A collector that marks its heap at random within that time leaves the same runs, and the credit would then make the ratio unsafe. The recorded VMs work in just such bursts. It was not built.

@@ -14,9 +14,22 @@ A guest's "working set" was what it held, plus the absent pages that it still mi
 | **Follow 128 fixed pieces for an hour at a time** | Chosen. The estimate is that of `tierswap assess` ([3081](3081-stall-from-a-curve-of-touches.md)), from the same class |
 
 A piece is reset by an ordinary scan, so the policy learns from it too. Other scans also reset pieces, so the meter remembers what each has seen.
-The sample is at most a sixteenth of the memory. For a guest of 16 GiB it is 256 MiB, and costs at most 65,536 minor faults an hour, which is half a second (paper). Up to 128 huge pages are split for it, and those with idle pages stay so. That is a 64th of such a guest, but half of one of 512 MiB. What that costs in speed was not measured.
+The sample is at most a sixteenth of the memory. For a guest of 16 GiB it is 256 MiB, and costs at most 65,536 minor faults an hour, which is half a second (paper). Up to 128 huge pages are split for it, and those with idle pages stay so. That is a 64th of such a guest, but half of one of 512 MiB.
 
 It begins two minutes after the attach. **So no scenario of `bench` that is shorter shows its cost,** and the simulator's fingerprint did not change.
+
+## What the sample costs
+
+A stand-in guest in huge pages, with nothing swapped out, read and wrote every page every 5 s, across the start of the first window (processes, noisy machine, one run each, without KVM).
+
+| Guest | Minor faults | Its processor time | The daemon's processor time | All huge again after |
+|---|---|---|---|---|
+| 512 MiB | 131,072 | 0.24 s | 0.8 s | 5 s |
+| 4 GiB | 131,072 | 0.21 s | 1.1 s | 10 s |
+
+All faults came in the first pass, and the later readings did not show in either time. Windows begin once an hour, so the guest loses 0.007% of its time, and 30 guests cost the daemon a hundredth of a core (paper).
+
+We had expected a fault for each sampled page, which is 8,192 for the smaller guest. But a split unmaps the whole huge page, so both paid for 128 of those. The count is two for each of their pages; we did not look into why. Random reads were as fast as before once the pages were huge again. Ranges that stay split because they have idle pages were not measured.
 
 ## Result
 

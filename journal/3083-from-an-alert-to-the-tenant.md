@@ -16,7 +16,7 @@ In a trial as a new operator, the alert for thrashing named no VM, since series 
 
 ## The price
 
-The metrics port asks for no certificate ([076](076-who-may-write-etcd.md)), and now names VMs by default. It also gives away their UUIDs, by which a migration's two ends know each other ([493](493-what-follows-a-guest.md)). Whoever reaches the port, and also has a host's key or may start guests, can read a guest's limits and which of its pages are hot. No page's contents are at stake.
+The metrics port asks for no certificate ([076](076-who-may-write-etcd.md)), and now names VMs by default. It also gives away their UUIDs, by which a migration's two ends know each other ([493](493-what-follows-a-guest.md)). Whoever reaches the port, and also has a host's key or may start guests, can read a guest's limits and which of its pages are hot. No page's contents are at stake. That understated it, and the metrics now show only the start of a UUID ([3290](3290-a-uuid-in-the-metrics.md)).
 
 We considered serving these series only on the port with mutual TLS. Prometheus would then need a scheduler's key, which can remove any VM, so that is worse without a new kind of key. A config that an earlier release wrote says `vm_metrics = false`, so an upgrade discloses nothing by itself.
 

@@ -297,9 +297,11 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [3021 Packages for Debian 12 and 13](3021-packages-for-debian-12-and-13.md) | Built and run under systemd and AppArmor |
 | [3022 Members on etcd 3.5](3022-members-on-etcd-3-5.md) | What 3.5 changes for the supervisor |
 | [3080 Watching an unpaged guest](3080-watching-an-unpaged-guest.md) | A sample of huge pages is split, since nothing else sees a KVM guest's touches |
-| [3081 Stall from a curve of touches](3081-stall-from-a-curve-of-touches.md) | Safe for ten programs of eleven, and too careful for five |
+| [3081 Stall from a curve of touches](3081-stall-from-a-curve-of-touches.md) | Too careful for five programs of eleven, and at first too bold for one |
 | [3082 The working set of a paged guest](3082-the-working-set-of-a-paged-guest.md) | The same estimate, in the daemon |
 | [3083 From an alert to the tenant](3083-from-an-alert-to-the-tenant.md) | Series for each VM, by default |
+| [3290 A UUID in the metrics](3290-a-uuid-in-the-metrics.md) | It let a stranger pose as either end of a migration, so only its start is shown |
+| [3291 What a miss costs](3291-what-a-miss-costs.md) | The fitted cost held a credit for prefetching that Redis does not earn |
 
 ## Measuring
 

@@ -337,6 +337,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [2965 A steady state](2965-a-steady-state.md) | Traces that do not loop |
 | [2993 Four hundred hosts, and a thousand](2993-four-hundred-hosts-and-a-thousand.md) | The main job on separate machines again, and a thousand hosts |
 | [3140 The storm and the everyday, after the reserve](3140-the-storm-and-the-everyday-after-the-reserve.md) | The merged build on a quiet machine |
+| [3230 What a full host's storm waits for](3230-what-a-full-hosts-storm-waits-for.md) | The shared disk, and not the killed node |
 
 ## Checking
 

@@ -673,3 +673,4 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N3025](3025-n3025-a-revert-under-libvirt-11-drops-limits.md) | A revert under libvirt 11 drops a guest's limits |
 | [N3200](3200-n3200-a-migrations-target-exits-as-it-starts.md) | A migration's target exits as it starts |
 | [N3292](3292-n3292-a-9p-share-gets-no-generations.md) | A paged guest's 9p share gets no generations |
+| [N3380](3380-n3380-setup-repeated-too-soon.md) | `setup`, repeated just after a crash, reports NO_LEASE |

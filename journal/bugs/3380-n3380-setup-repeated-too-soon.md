@@ -1,0 +1,7 @@
+# N3380: `setup`, repeated just after a crash, reports NO_LEASE
+
+**How it showed.** An independent tester (a model) killed both daemons of a standalone host that had a swap disk, and repeated `tierswap setup` at once. In 8 of 8 runs on processes, it exited with 1, reported NO_LEASE and named `trust-disk`. The host was healthy 5 s later by itself, and no page was lost.
+
+**Cause.** A host with neither a pool nor a lease gives a forgotten successor 5 s to object (`kRivalAnswerTime`). `setup` judges the host's health once, within that time.
+
+**What is left.** `setup` could wait out those 5 s before it judges. It is open, and has no test yet.

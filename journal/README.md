@@ -406,6 +406,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [472 The last outside check](472-the-last-outside-check-of-0-2-0.md) | No wrong answer or loss in 50 runs that draw migrations, leases and upgrades |
 | [2811 An outside check of loans, storms and fan-out](2811-an-outside-check-of-loans-storms-and-fan-out.md) | No lost page; three finds that are fixed, and two audit scenarios that fail |
 | [3110 An outside check of sparse migrations, reloads and batched reads](3110-an-outside-check-of-sparse-migrations-reloads-and-batches.md) | One wrong answer, in a design that was then changed |
+| [3320 The long checks before 0.4.0](3320-the-long-checks-before-0-4-0.md) | No lost or wrong page in 105 scenarios of the audit; eight of them and a test under KVM failed on limits of time |
 | [3350 The last outside check of 0.4.0](3350-the-last-outside-check-of-0-4-0.md) | No lost page or wrong answer, also in storms, power cuts, migrations and an upgrade; one false report |
 
 ## Fixing 0.2.0

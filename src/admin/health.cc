@@ -56,7 +56,7 @@ constexpr ProblemKind kEtcdRestored{
     "more of the pool, and a host that reboots waits for an order.",
     true};
 constexpr ProblemKind kNoLease{
-    "NO_LEASE", "Bring that back. Swap disks wait meanwhile, and memory guests read on.", true};
+    "NO_LEASE", "Bring that back. Swap disks wait meanwhile, and paged guests read on.", true};
 constexpr ProblemKind kOutOfQuota{"OUT_OF_QUOTA", "Raise it with `tierswap vm set --quota`.", true};
 constexpr ProblemKind kOutOfRoom{
     "OUT_OF_ROOM",

@@ -69,3 +69,5 @@ These are single runs on the quiet machine, with shared limits. The two of a pai
 So a quarter of the misses of `vms` go, where the simulation said two fifths. On `vms-waking` the quicker pace gains nothing, and does not bring back the wear of [2662](2662-prepaging-only-for-lasting-misses.md).
 
 On processes these gains did not show, and `vms` with fixed limits was worse: see [3140](3140-the-storm-and-the-everyday-after-the-reserve.md).
+
+Timed alone, it is level or better, and it stays: see [3400](3400-the-figures-of-0-4-0.md).

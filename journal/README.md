@@ -338,6 +338,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [2993 Four hundred hosts, and a thousand](2993-four-hundred-hosts-and-a-thousand.md) | The main job on separate machines again, and a thousand hosts |
 | [3140 The storm and the everyday, after the reserve](3140-the-storm-and-the-everyday-after-the-reserve.md) | The merged build on a quiet machine |
 | [3230 What a full host's storm waits for](3230-what-a-full-hosts-storm-waits-for.md) | The shared disk, and not the killed node |
+| [3400 The figures of 0.4.0](3400-the-figures-of-0-4-0.md) | Every run behind the manual, and why filling more loans stays |
 
 ## Checking
 

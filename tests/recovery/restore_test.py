@@ -150,12 +150,15 @@ class ExternalEtcd(RestoreTest):
         self.assert_the_host_needs_an_order()
 
     def test_a_running_node_notices_one(self) -> None:
-        etcd = self.cluster.etcd
+        """Each node that notices begins an era, and a later era would void the order. So only one runs meanwhile."""
+        etcd, others = self.cluster.etcd, ("pool/1", "pool/2")
         self.power_off(HOST)
+        self.cluster.kill(*others)
         time.sleep(2)
         self.assertFalse(any(key.endswith("/era") for key in etcd.keys()))
         etcd.kill()
         shutil.rmtree(etcd.folder / "default.etcd")
         etcd.start()
         wait_until(lambda: any(key.endswith("/era") for key in etcd.keys()), self.cluster.logs)
+        self.cluster.restart(*others)
         self.assert_the_host_needs_an_order(was_emptied=True)

@@ -16,7 +16,7 @@ from tests.harness.processes import RECOVERY_S, wait_until
 
 MIB = 1 << 20
 MOST_PARKED, MOST_CONNECTIONS, BYTES_PER_VM = 65536, 32, 16 * MIB
-IDLE_ETCD_CONNECTIONS = 2 * 2  # The control loop and the one shard each keep at most two to a member.
+IDLE_ETCD_CONNECTIONS = 2 * 8  # The control loop and the one shard each keep at most kMaxIdleHttpsConnections to a member.
 POOLED = random.Random(1).randbytes(8 * MIB)
 
 

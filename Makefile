@@ -70,6 +70,7 @@ threads: $(THREADS)/build.ninja
 	$(NINJA) -C $(THREADS) tierswap
 
 releases:
+	tools/build-revision $(BUILD) 0.4.0
 	tools/build-revision $(BUILD) 0.3.0
 	tools/build-revision $(BUILD) 0.2.0
 	tools/build-revision $(BUILD) 0.1.0

@@ -9,7 +9,7 @@
 namespace tierswap {
 
 // Shown by `--version`, `status` and the metrics. CHANGELOG.md has a section for each release.
-inline constexpr const char* kRelease = "0.4.0";
+inline constexpr const char* kRelease = "0.5.0";
 // The only release whose etcd members do not name it in their answers.
 inline constexpr const char* kFirstRelease = "0.1.0";
 

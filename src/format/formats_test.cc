@@ -39,7 +39,7 @@ using Fingerprints = std::map<std::string, std::string>;
 
 // The versions that the last release has. Their fingerprints, and all earlier ones, are final.
 const std::map<std::string, uint32_t> kLastReleased = {
-    {"disk", 8}, {"protocol", 7}, {"registry", 4}, {"hello", 4}, {"signed", 1}};
+    {"disk", 9}, {"protocol", 8}, {"registry", 4}, {"hello", 4}, {"signed", 1}};
 
 // Names are part of JSON, but not of the binary encoding.
 enum class Encoding : uint8_t { binary, json };

@@ -15,7 +15,7 @@ inline constexpr const char* kFirstRelease = "0.1.0";
 
 // Messages between nodes. A node offers every version in this range, and the newest that both ends
 // know is used.
-inline constexpr uint32_t kProtocolVersion = 8;
+inline constexpr uint32_t kProtocolVersion = 9;
 inline constexpr uint32_t kOldestProtocolVersion = 6;
 
 // Records in etcd. Each one carries the version that wrote it, and the oldest that may read it.

@@ -12,7 +12,7 @@ namespace tierswap {
 
 // A start takes over a disk of any format in this range. The formats differ only in fields that an
 // earlier one lacks, so the superblocks are all that it has to rewrite.
-inline constexpr uint32_t kDiskFormat = 9;
+inline constexpr uint32_t kDiskFormat = 10;
 inline constexpr uint32_t kOldestDiskFormat = 6;
 
 // Empty for a blank disk. Fails unless every copy has a format that this build reads, and the label

@@ -119,6 +119,7 @@ Task<Result<launch::Vm>> LaunchServer::answer(const Fd& socket) {
       start.mutable_limits()->MergeFrom(preset->limits());
   }
   if (const Result<> safe = check_can_page(*request); !safe) co_return fail(safe);
+  if (config_.shield) launcher->shield_from_oom_killer();  // `tierswap run` takes its QEMU along.
   co_return co_await provide_ram(*request, *launcher, source);
 }
 

@@ -296,10 +296,9 @@ void Shard::Parts::serve() {
   admission.emplace(
       machine, options, journal.counter().incarnation, index, index_writer, *links, pool->credit,
       *ledger, Admission::Callbacks{std::bind_front(&Parts::open_vm, this), callbacks.on_close});
+  // The pool does not count, since it may be away just when a loan is due.
   budget.set_swap_room([this] {
-    const auto in_pool = pool->room.takes_uploads() ? pool->room.for_new_data() : 0;
-    return static_cast<int64_t>((std::max<int64_t>(local.spare_bytes(), 0) + in_pool) /
-                                kMaxRecordBytes);
+    return std::max<int64_t>(local.spare_bytes(), 0) / static_cast<int64_t>(kMaxRecordBytes);
   });
   earlier_guests.reset();
   ledger->on_restore = std::bind_front(&Parts::record_again, this);

@@ -24,6 +24,7 @@
 #include "attach/preload/blank_target.h"
 #include "attach/preload/bounce.h"
 #include "attach/preload/guest_ram.h"
+#include "attach/preload/nesting_guard.h"
 #include "attach/preload/socket_identity.h"
 #include "attach/preload/sparse_migration.h"
 #include "attach/preload/syscall_filter.h"
@@ -200,6 +201,7 @@ int control_cpuid(int fd, uint32_t request, CpuidList& cpuid) {
 
 // The filter would refuse the same requests, but could not say why.
 int control(int fd, uint32_t request, void* argument) {
+  check_registers(request, argument);
 #if defined(__x86_64__)
   if (argument != nullptr && (request == kGetSupportedCpuid || request == kSetCpuid)) {
     return control_cpuid(fd, request, *static_cast<CpuidList*>(argument));

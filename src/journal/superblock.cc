@@ -183,13 +183,22 @@ Task<bool> has_every_superblock(Nvm& nvm) {
 
 Task<Result<>> check_still_there(Nvm& nvm, std::vector<NvmWrite> marks, uint64_t commits) {
   bool has_mark = marks.empty();
-  for (const auto& [offset, mark] : marks)
-    has_mark = has_mark || co_await nvm.read_uncached(offset, mark.size()) == mark.view();
+  bool has_read_marks = true;
+  for (const auto& [offset, mark] : marks) {
+    if (has_mark) break;
+    const Result<Bytes> read = co_await nvm.read_uncached(offset, mark.size());
+    has_mark = read == mark.view();
+    has_read_marks &= read.has_value();
+  }
+  bool has_read_superblocks = true;
   for (const uint64_t offset : offsets_on(nvm.size())) {
     const Result<Bytes> sector = co_await nvm.read_uncached(offset, kSectorSize);
+    has_read_superblocks &= sector.has_value();
     const auto copy = sector && has_mark ? decode(*sector) : std::nullopt;
     if (copy && (commits == 0 || copy->commit_limit() > commits)) co_return nvm.still_exists();
   }
+  if (!(has_mark ? has_read_superblocks : has_read_marks))
+    co_return fail(Code::io, "this host's disk fails its reads");
   co_return fail(Code::lost,
                  "this host's disk has lost all of its superblocks since its start, or gone back");
 }

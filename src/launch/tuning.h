@@ -36,7 +36,7 @@ constexpr Duration kArrivalStopPollInterval = 1ms;
 // takes less than a tenth of a second, and each check stops QEMU for a few milliseconds.
 constexpr Duration kArrivalRecheckInterval = 50ms;
 // How often its host is reminded to watch its disk. A daemon that has restarted does not until
-// then.
+// then. A QEMU that sends no events is asked as often how far it is.
 constexpr Duration kArrivalReminderInterval = 1s;
 
 }  // namespace tierswap::tuning

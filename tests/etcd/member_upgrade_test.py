@@ -7,7 +7,7 @@ from tests.harness.releases import program_of
 
 
 class ToAndFro(MemberDiskTest):
-    release = "0.3.0"
+    release = "0.4.0"
 
     def setUp(self) -> None:
         self.earlier = program_of(self.release)
@@ -29,6 +29,10 @@ class ToAndFro(MemberDiskTest):
 
     def test_three_members_in_turn(self) -> None:
         self.play(3)
+
+
+class FromTheThirdRelease(ToAndFro):
+    release = "0.3.0"
 
 
 class FromTheSecondRelease(ToAndFro):

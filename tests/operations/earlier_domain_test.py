@@ -7,7 +7,7 @@ from tests.harness.bare_guests import MIB, RESUMING, UUID, Domain, dimm
 from tests.harness.known_bugs import known_bug
 from tests.harness.processes import wait_until
 from tests.hypervisors.divided_ram_test import DimmTest
-from tests.operations.last_release_test import FIRST_RELEASE, SECOND_RELEASE, UpgradeTest
+from tests.operations.last_release_test import FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE, UpgradeTest
 
 
 class EarlierDomainTest(UpgradeTest, DimmTest):
@@ -46,8 +46,6 @@ class OfTheFirstRelease(EarlierDomainTest):
 
 
 class OfTheLastRelease(EarlierDomainTest):
-    pending_swap_rate = 20 * MIB
-
     def test_it_is_restored_with_the_limits_and_the_dram_of_its_dimm(self) -> None:
         domain = self.boot_under_earlier_release()
         self.assertTrue(domain.plug_dimm(64))
@@ -57,16 +55,6 @@ class OfTheLastRelease(EarlierDomainTest):
         domain.quit()
         self.boot("web", *UUID, *RESUMING, *dimm(64))
         self.assertEqual(self.totals()["resident_limit_bytes"], 104)
-
-    def test_it_gets_the_limits_for_which_its_daemon_was_awaiting_etcd(self) -> None:
-        self.start(etcd_nodes=1, host_dram=0)
-        self.add_vm("web", 64 * MIB)
-        self.stop("etcd/0")
-        self.boot_earlier_qemu(WEIGHT="4", SWAP_RATE=str(self.pending_swap_rate))
-        self.stop("host/0")
-        self.start_this_build("etcd/0", "host/0")
-        self.cluster.wait_healthy()
-        self.await_shown("web", weight=4, swap_rate_bytes=self.pending_swap_rate)
 
     def test_it_migrates_to_an_upgraded_host_and_back_with_its_limits(self) -> None:
         source = self.boot_under_earlier_release()
@@ -101,6 +89,21 @@ class OfTheLastRelease(EarlierDomainTest):
         self.cluster.wait_healthy()
         self.await_shown("web@0", weight=4, in_use=True)
 
+
+class OfTheThirdRelease(OfTheLastRelease):
+    release = THIRD_RELEASE
+    pending_swap_rate = 20 * MIB
+
+    def test_it_gets_the_limits_for_which_its_daemon_was_awaiting_etcd(self) -> None:
+        self.start(etcd_nodes=1, host_dram=0)
+        self.add_vm("web", 64 * MIB)
+        self.stop("etcd/0")
+        self.boot_earlier_qemu(WEIGHT="4", SWAP_RATE=str(self.pending_swap_rate))
+        self.stop("host/0")
+        self.start_this_build("etcd/0", "host/0")
+        self.cluster.wait_healthy()
+        self.await_shown("web", weight=4, swap_rate_bytes=self.pending_swap_rate)
+
     @known_bug("N2245", "it runs without its weight")
     def test_one_that_it_has_unpaged_migrates_with_its_limits(self) -> None:
         self.boot_under_earlier_release()
@@ -113,7 +116,7 @@ class OfTheLastRelease(EarlierDomainTest):
         self.assertEqual(self.limits("web@1")["weight"], 4, "it runs without its weight")
 
 
-class OfTheSecondRelease(OfTheLastRelease):
+class OfTheSecondRelease(OfTheThirdRelease):
     release = SECOND_RELEASE
     pending_swap_rate = 0  # With one, it started no domain without etcd.
 

@@ -28,7 +28,7 @@ from tests.operations.upgrade_test import PAGES, Load, WaitingDisk
 
 TIERS = ("dram_bytes", "local_bytes", "pool_bytes")
 ORDER = ("etcd", "pool", "host")  # Of starting, as in CHANGELOG.md.
-FIRST_RELEASE, SECOND_RELEASE, LAST_RELEASE = "0.1.0", "0.2.0", "0.3.0"
+FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE, LAST_RELEASE = "0.1.0", "0.2.0", "0.3.0", "0.4.0"
 
 
 def release_of(program: str) -> str:
@@ -128,6 +128,10 @@ class RunningGuests(UpgradeTest):
         work.result(5 * PATIENCE_S)
         self.assertFalse({"REFUSALS", "PAGES_LOST", "CORRUPTION"} & {problem["code"] for problem in self.cluster.status()["problems"]})
         self.assertIn("memory", self.cluster.command("vm", "ls").stdout)
+
+
+class RunningGuestsOfTheThirdRelease(RunningGuests):
+    release = THIRD_RELEASE
 
 
 class RunningGuestsOfTheSecondRelease(RunningGuests):
@@ -251,6 +255,10 @@ class StoredPages(UpgradeTest):
         self.assertGreaterEqual(self.readable_pages(), in_pool // 2, "the catalog lags, but not that far")
 
 
+class StoredPagesOfTheThirdRelease(StoredPages):
+    release = THIRD_RELEASE
+
+
 class StoredPagesOfTheSecondRelease(StoredPages):
     release = SECOND_RELEASE
 
@@ -344,6 +352,10 @@ class HostWithoutAPool(UpgradeTest):
             self.cluster.wait_healthy()
             with NbdClient(uri) as disk:
                 self.assertTrue(disk.read(0, len(pages)) == pages, "a page is wrong")
+
+
+class HostOfTheThirdReleaseWithoutAPool(HostWithoutAPool):
+    release = THIRD_RELEASE
 
 
 class HostOfTheSecondReleaseWithoutAPool(HostWithoutAPool):

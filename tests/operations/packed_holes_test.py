@@ -47,6 +47,10 @@ class BesideTheLastRelease(PackedCopiesTest):
         self.wait_for_repair()
 
 
+class BesideTheThirdRelease(BesideTheLastRelease):
+    release = last_release_test.THIRD_RELEASE
+
+
 class OmissionsAsHoles(PackedCopiesTest):
     release = last_release_test.SECOND_RELEASE
 

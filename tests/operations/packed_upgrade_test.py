@@ -52,3 +52,7 @@ class PackedCopies(last_release_test.UpgradeTest):
 
 class OnTheLastRelease(PackedCopies):
     release = last_release_test.LAST_RELEASE
+
+
+class OnTheThirdRelease(PackedCopies):
+    release = last_release_test.THIRD_RELEASE

@@ -134,6 +134,9 @@ class Tally:
             for leader in list(sessions):  # Ctrl-C does not reach them.
                 end_session(leader)
 
+    def has_failures(self) -> bool:
+        return any(outcome.failed for outcome in self._outcomes)
+
     def conclude(self) -> int:
         """Returns the exit status."""
         skipped = [name for outcome in self._outcomes for name in outcome.skipped]

@@ -1,6 +1,8 @@
 #include "launch/qemu_command.h"
 
 #include <fmt/core.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
 
 #include <algorithm>
 #include <cmath>
@@ -25,10 +27,20 @@ using Json = nlohmann::json;
 // QEMU's own default for -m, and what it rounds that option up to.
 constexpr uint64_t kDefaultRamBytes = 128 * kMiB;
 constexpr uint64_t kRamAlignment = 8 * kKiB;
+// What is nested deeper is left out, since printing it would overflow the stack.
+constexpr int kMaxJsonDepth = 32;
 
 bool is_qemu(const std::string& word) {
   const std::string name = std::filesystem::path(word).filename();
   return name.starts_with("qemu-system-") || name == "qemu-kvm" || name == "kvm";
+}
+
+// QEMU makes the file if there is none.
+bool is_on_tmpfs(const std::filesystem::path& path) {
+  struct statfs system{};
+  return (::statfs(path.c_str(), &system) == 0 ||
+          ::statfs(path.parent_path().c_str(), &system) == 0) &&
+         system.f_type == TMPFS_MAGIC;
 }
 
 // A doubled comma is a comma within a value.
@@ -49,7 +61,10 @@ std::vector<std::string> split_at_commas(std::string_view text) {
 std::map<std::string, std::string> parse_properties(const std::string& text,
                                                     const std::string& implied) {
   std::map<std::string, std::string> properties;
-  if (const Json json = Json::parse(text, nullptr, false); json.is_object()) {
+  const auto is_shallow = [](int depth, Json::parse_event_t, Json&) {
+    return depth < kMaxJsonDepth;
+  };
+  if (const Json json = Json::parse(text, is_shallow, false); json.is_object()) {
     for (const auto& [key, value] : json.items()) {
       properties[key] = value.is_string() ? value.get<std::string>() : value.dump();
     }
@@ -287,12 +302,25 @@ uint64_t QemuCommand::dimm_bytes() const {
 }
 
 uint64_t QemuCommand::anonymous_ram_bytes() const {
+  uint64_t elsewhere = 0;
   const std::set<std::string> ram = ram_backends();
   for (Properties& object : options("object", "qom-type")) {
-    if (ram.contains(object["id"]) && (object.contains("mem-path") || is_on(object["hugetlb"])))
-      return 0;
+    const bool is_on_disk = object.contains("mem-path") && !is_on_tmpfs(object["mem-path"]);
+    if (ram.contains(object["id"]) && (is_on_disk || is_on(object["hugetlb"])))
+      elsewhere += round_up(parse_qemu_size(object["size"], 1), kPageSize);
   }
-  return arguments_of("mem-path").empty() ? ram_bytes() : 0;
+  const std::vector<size_t> paths = arguments_of("mem-path");
+  if (!paths.empty() && !is_on_tmpfs(words_[paths.back()])) elsewhere += ram_bytes() - dimm_bytes();
+  return ram_bytes() - std::min(ram_bytes(), elsewhere);
+}
+
+std::vector<std::pair<uint64_t, std::string>> QemuCommand::bound_blocks() const {
+  std::vector<std::pair<uint64_t, std::string>> blocks;
+  for (Properties& object : options("object", "qom-type")) {
+    if (object["policy"] == "bind")
+      blocks.emplace_back(parse_qemu_size(object["size"], 1), object["host-nodes"]);
+  }
+  return blocks;
 }
 
 uint64_t QemuCommand::max_ram_bytes() const {

@@ -64,9 +64,12 @@ class QemuCommand {
   std::vector<preload::Block> memory_blocks() const;
   uint64_t ram_bytes() const;
   uint64_t dimm_bytes() const;  // The part of that which is DIMMs.
-  // Zero if the RAM is in a file or in huge pages, which take none of the machine's free memory or
-  // give it back.
+  // Without what is in huge pages or in a file on a disk, which take none of the machine's free
+  // memory or give it back. It looks at those files' folders, which can hang.
   uint64_t anonymous_ram_bytes() const;
+  // The back ends that are strictly bound to some of the host's NUMA nodes: each one's size, and
+  // those nodes as it names them, such as "0-1" or "[0,2]".
+  std::vector<std::pair<uint64_t, std::string>> bound_blocks() const;
   uint64_t max_ram_bytes() const;  // Zero unless memory can be plugged in.
 
   // Fails if the guest has something that cannot be safe with paged RAM, and names it.

@@ -35,6 +35,9 @@ class EmptyFile(PagedTest):
         self.assertNotEqual(ended.returncode, 0)
         self.assertIn("cpr-exec cannot be used with paged RAM", ended.stderr)
 
+    def test_it_is_not_sent_to_another_process(self) -> None:
+        self.assertIn("vhost-user cannot be used with paged RAM", self.leave_by("sendmsg").stderr)
+
     def test_a_peer_can_neither_read_nor_map_it(self) -> None:
         self.leave_by("peer")
 

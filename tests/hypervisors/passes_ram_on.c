@@ -1,7 +1,7 @@
 // Maps a shared memfd as QEMU maps its RAM, fills it, and lets that file leave in one of several
 // ways. It prints the first expectation that fails, and exits with 1.
 //
-//     passes_ram_on execvp|execve|peer|balloon
+//     passes_ram_on execvp|execve|sendmsg|peer|balloon
 //
 // A program that it executes is itself, with the descriptor in place of the way.
 #define _GNU_SOURCE
@@ -12,6 +12,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -36,6 +37,20 @@ static void open_as_peer(pid_t owner, int fd) {
   EXPECT(mmap(NULL, kRamBytes, PROT_READ | PROT_WRITE, MAP_SHARED, own, 0) == MAP_FAILED);
 }
 
+static ssize_t send_file(int fd) {
+  int ends[2];
+  EXPECT(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0);
+  _Alignas(struct cmsghdr) char control[CMSG_SPACE(sizeof fd)] = {0};
+  const struct msghdr message = {.msg_iov = &(struct iovec){"", 1},
+                                 .msg_iovlen = 1,
+                                 .msg_control = control,
+                                 .msg_controllen = sizeof control};
+  struct cmsghdr* rights = CMSG_FIRSTHDR(&message);
+  *rights = (struct cmsghdr){CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS};
+  memcpy(CMSG_DATA(rights), &fd, sizeof fd);
+  return sendmsg(ends[0], &message, 0);
+}
+
 int main(int argc, char** argv) {
   EXPECT(argc == 2);
   if (atoi(argv[1]) > 0) {
@@ -53,6 +68,8 @@ int main(int argc, char** argv) {
   EXPECT(fcntl(fd, F_SETFD, 0) == 0);
   if (strcmp(argv[1], "execvp") == 0) EXPECT(execvp(next[0], next) == -1 && errno == EPERM);
   if (strcmp(argv[1], "execve") == 0) execve(next[0], next, environ);
+  if (strcmp(argv[1], "sendmsg") == 0)
+    EXPECT(send_file(STDOUT_FILENO) == 1 && send_file(fd) == -1 && errno == EPERM);
   if (strcmp(argv[1], "peer") == 0) {
     int status = -1;
     if (fork() == 0) {

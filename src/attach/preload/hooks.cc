@@ -1,6 +1,7 @@
 // Interposes on a hypervisor's calls to the C library. The hooks of mmap() and munmap() make the
 // guest's RAM a PagedMemory; see guest_ram.h. The others keep devices and other processes from
-// using the RAM unseen; see bounce.h and syscall_filter.h.
+// using the RAM unseen; see bounce.h and syscall_filter.h. Whatever a monitor can ask for is
+// refused there first; see monitor_guard.h.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -24,8 +25,8 @@
 #include "attach/preload/blank_target.h"
 #include "attach/preload/bounce.h"
 #include "attach/preload/guest_ram.h"
+#include "attach/preload/monitor_guard.h"
 #include "attach/preload/nesting_guard.h"
-#include "attach/preload/socket_identity.h"
 #include "attach/preload/sparse_migration.h"
 #include "attach/preload/syscall_filter.h"
 #include "attach/preload_env.h"
@@ -91,42 +92,9 @@ bool sends_ram(const msghdr& message) {
   return false;
 }
 
-// QEMU sends the RAM only when the guest starts a vhost-user device, and exits if a SCSI adapter
-// cannot start. So that is refused sooner, while it is plugged in and announces its rings, of which
-// it has at least three. A network device must get past this, because QEMU would repeat its
-// handshake for ever. It announces two rings at a time, and asks for features in between. So must a
-// disk, or QEMU would stop the guest until the back end connects again. Unlike an adapter, it
-// agrees to read its configuration from the back end, and does that after its rings.
-bool announces_third_ring(int fd, const msghdr& message) {
-  constexpr uint32_t kGetFeatures = 1;
-  constexpr uint32_t kSetVringCall = 13;
-  constexpr uint32_t kSetProtocolFeatures = 16;
-  constexpr uint32_t kGetConfig = 24;
-  constexpr uint64_t kConfigFeature = 1 << 9;
-  constexpr size_t kHeaderBytes = 12;
-  thread_local int rings = 0;
-  thread_local std::optional<ino_t> disk_connection;
-  uint64_t agreed = 0;
-  uint32_t request = 0;
-  if (message.msg_iovlen != 1 || message.msg_iov->iov_len < sizeof request) return false;
-  std::memcpy(&request, message.msg_iov->iov_base, sizeof request);
-  if (request == kGetFeatures) rings = 0;
-  if (request == kGetConfig) disk_connection.reset();
-  if (request == kSetProtocolFeatures && message.msg_iov->iov_len == kHeaderBytes + sizeof agreed) {
-    std::memcpy(&agreed, static_cast<char*>(message.msg_iov->iov_base) + kHeaderBytes,
-                sizeof agreed);
-    disk_connection.reset();
-    if ((agreed & kConfigFeature) != 0) disk_connection = identity_of(fd);
-  }
-  // What a guest writes to a socket's character device never comes with a descriptor.
-  return request == kSetVringCall && message.msg_controllen > 0 && !ram_bytes().empty() &&
-         disk_connection != identity_of(fd) && ++rings >= 3;
-}
-
-// A hot-plugged vhost-user back end would map the empty file, and take it for the guest's memory.
+// A vhost-user back end would map the empty file, and take it for the guest's memory.
 ssize_t send_message(int fd, const msghdr& message, int flags) {
-  if (!sends_ram(message) && !announces_third_ring(fd, message))
-    return send_and_greet(fd, message, flags);
+  if (!sends_ram(message)) return send_and_greet(fd, message, flags);
   tell_user(
       "tierswap: refused to share the guest's memory with another process: vhost-user cannot "
       "be used with paged RAM\n");
@@ -266,7 +234,10 @@ int g_main_context_prepare(void* context, int* priority) {
   static const auto next =
       reinterpret_cast<int (*)(void*, int*)>(::dlsym(RTLD_NEXT, "g_main_context_prepare"));
   thread_local const bool is_main_thread = ::gettid() == ::getpid();
-  if (is_main_thread) note_machine_is_made();
+  if (is_main_thread) {
+    guard_monitors();
+    note_machine_is_made();
+  }
   return next(context, priority);
 }
 

@@ -1,84 +1,44 @@
 #include "attach/preload/post_copy.h"
 
-#include <cstddef>
-#include <string_view>
 #include <utility>
 #include <vector>
 
+#include "attach/preload/qemu_commands.h"
 #include "attach/preload/qemu_error.h"
-
-namespace qemu {
-
-// The start of any value of the monitor's protocol.
-struct Value {
-  int type;
-};
-using Handler = void (*)(Value* arguments, Value** answer, void** error);
-
-// The start of a QmpCommand.
-struct Command {
-  const char* name;
-  Handler handler;
-};
-
-#pragma GCC visibility push(default)
-extern "C" {
-[[gnu::weak]] extern char qmp_commands;
-[[gnu::weak]] Command* qmp_find_command(const void* commands, const char* name);
-[[gnu::weak]] Value* qdict_get_qlist(Value* object, const char* key);
-[[gnu::weak]] const char* qdict_get_try_str(Value* object, const char* key);
-[[gnu::weak]] bool qdict_get_try_bool(Value* object, const char* key, bool otherwise);
-[[gnu::weak]] void qdict_put_bool(Value* object, const char* key, bool value);
-[[gnu::weak]] size_t qlist_size(Value* list);
-[[gnu::weak]] Value* qlist_pop(Value* list);
-[[gnu::weak]] void qlist_append_obj(Value* list, Value* element);
-[[gnu::weak]] void error_prepend(void** error, const char* format, ...);
-}
-#pragma GCC visibility pop
-
-}  // namespace qemu
+#include "attach/preload/qemu_value.h"
 
 namespace tierswap::preload {
 namespace {
 
-using namespace qemu;
-
-Handler own_set_capabilities;
+QmpHandler own_set_capabilities;
 bool trusts_source;
 
-// The list is rotated once, since QEMU exports no way to walk it.
-std::vector<Value*> requests_for_post_copy(Value* arguments) {
-  std::vector<Value*> requests;
-  Value* list = qdict_get_qlist(arguments, "capabilities");
-  for (size_t left = list == nullptr ? 0 : qlist_size(list); left > 0; --left) {
-    Value* request = qlist_pop(list);
-    qlist_append_obj(list, request);
-    const bool is_object = request->type == arguments->type;
-    const char* name = is_object ? qdict_get_try_str(request, "capability") : nullptr;
-    if (name != nullptr && std::string_view(name).starts_with("postcopy-") &&
-        qdict_get_try_bool(request, "state", false)) {
-      requests.push_back(request);
-    }
+// The state of each that is to be turned on.
+std::vector<QemuValue> requests_for_post_copy(QemuValue arguments) {
+  std::vector<QemuValue> states;
+  for (const auto& [key, request] : arguments["capabilities"].members()) {
+    if (request["capability"].text().starts_with("postcopy-") && request["state"].text() == "on")
+      states.push_back(request["state"]);
   }
-  return requests;
+  return states;
 }
 
 // QEMU tries for a userfaultfd only while it awaits its guest, and the filter denies it one. So its
 // own answer tells a target from a source. The command returns no value.
-void set_capabilities(Value* arguments, Value** answer, void** error) {
-  const std::vector<Value*> requests = requests_for_post_copy(arguments);
+void set_capabilities(void* arguments, void** answer, void** error) {
+  const std::vector<QemuValue> requests = requests_for_post_copy(QemuValue(arguments));
   if (!requests.empty() && !trusts_source) own_set_capabilities(arguments, answer, error);
   if (*error != nullptr) {
-    return error_prepend(
+    return set_qemu_error(
         error,
         "tierswap: this guest's source could switch to post-copy, which paged RAM "
         "cannot do. Migrate it without, or opt it out with `tierswap vm preset`: ");
   }
-  for (Value* request : requests) qdict_put_bool(request, "state", false);
+  for (const QemuValue state : requests) state.switch_off();
   own_set_capabilities(arguments, answer, error);
 }
 
-void refuse_switch(Value* /*arguments*/, Value** /*answer*/, void** error) {
+void refuse_switch(void* /*arguments*/, void** /*answer*/, void** error) {
   set_qemu_error(error,
                  "tierswap: a paged guest cannot switch to post-copy. It runs on, and its "
                  "migration continues as a pre-copy");
@@ -87,13 +47,12 @@ void refuse_switch(Value* /*arguments*/, Value** /*answer*/, void** error) {
 }  // namespace
 
 void turn_post_copy_into_pre_copy(bool source_never_switches) {
-  if (qmp_find_command == nullptr) return;
-  Command* set = qmp_find_command(&qmp_commands, "migrate-set-capabilities");
-  Command* start = qmp_find_command(&qmp_commands, "migrate-start-postcopy");
+  QmpHandler* set = find_qmp_handler("migrate-set-capabilities");
+  QmpHandler* start = find_qmp_handler("migrate-start-postcopy");
   if (set == nullptr || start == nullptr) return;
   trusts_source = source_never_switches;
-  own_set_capabilities = std::exchange(set->handler, set_capabilities);
-  start->handler = refuse_switch;
+  own_set_capabilities = std::exchange(*set, set_capabilities);
+  *start = refuse_switch;
 }
 
 }  // namespace tierswap::preload

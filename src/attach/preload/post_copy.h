@@ -4,9 +4,6 @@
 // switched can never run its guest again. So both ends accept the capability and leave it off, and
 // the source refuses the switch. A target whose source may not do so refuses the capability, before
 // anything is sent.
-//
-// Like qemu_objects.h, it needs a QEMU that can load modules. Any other refuses the capability as a
-// target.
 #pragma once
 
 namespace tierswap::preload {

@@ -102,7 +102,7 @@ class DirectDiskTest(PagedTest):
         node = {"driver": "file", "node-name": "late", "filename": path, "read-only": True, "cache": {"direct": True}}
         self.assertIn("return", guest.ask(("add-fd", {"fdset-id": 2}, passed), ("blockdev-add", {**node, "filename": "/dev/fdset/2"})))
         adapter = {"driver": "vhost-scsi-pci", "wwpn": "naa.1", "vhostfd": "adapter"}  # Any descriptor will do.
-        self.assertIn("not permitted", guest.ask(("getfd", {"fdname": "adapter"}, passed), ("device_add", adapter))["error"]["desc"])
+        self.assertIn("vhost-scsi cannot be used", guest.ask(("getfd", {"fdname": "adapter"}, passed), ("device_add", adapter))["error"]["desc"])
         guest.expect("cannot be used with paged RAM")
         guest.monitor("device_add", driver="virtio-blk-pci", drive="late")
         guest.shell("until [ -b /dev/vdb ]; do echo 1 >/sys/bus/pci/rescan; sleep 1; done")

@@ -167,7 +167,7 @@ class UnsafeRamTest(RamTest):
         wait_until(path.exists, "the back end to listen")
         address = {"type": "unix", "data": {"path": str(path)}}
         self.guest.monitor("chardev-add", id="link", backend={"type": "socket", "data": {"addr": address, "server": False}})
-        self.guest.monitor("device_add", driver="vhost-user-blk-pci", chardev="link", **{"num-queues": 1})
+        self.guest.refusal("device_add", driver="vhost-user-blk-pci", chardev="link", **{"num-queues": 1})
         self.guest.expect("vhost-user cannot be used with paged RAM")
         self.assertNotIn("memfd:memory-backend", Path(f"/proc/{disk.pid}/maps").read_text())
 
@@ -215,7 +215,7 @@ class HotPlugTest(RamTest):
         self.guest.expect("vhost-user cannot be used with paged RAM")
         self.guest.ask(("device_add", {"driver": "vhost-user-blk-pci", "chardev": self.plug_in_link("disk"), "num-queues": 4}))
         self.guest.expect("vhost-user cannot be used with paged RAM")
-        self.guest.monitor("netdev_add", type="vhost-user", id="net", chardev=self.plug_in_link("net"), queues=2)
+        self.guest.refusal("netdev_add", type="vhost-user", id="net", chardev=self.plug_in_link("net"), queues=2)
         self.guest.shell("true")
 
 

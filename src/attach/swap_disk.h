@@ -42,4 +42,12 @@ std::string with_doubled_commas(std::string_view text);
 // The argument of the `-blockdev` option that opens it. QEMU's refusal quotes the node's name.
 std::string blocker_option(const std::string& nbd_socket);
 
+// That blocker holds only in the migration mode `normal`, and QEMU has no blocker of all modes that
+// the guest cannot see. So these options make the other modes fail, while the guest can carry on.
+// Credentials that do not exist fail a migration, and QEMU quotes their name. A snapshot uses none,
+// so it gets a cache that cannot be allocated. They are not for libvirt, which sets no other mode.
+inline constexpr std::string_view kOptionsAgainstOtherModes =
+    "-global migration.tls-creds=tierswap-no-migration -global migration.x-xbzrle=on "
+    "-global migration.xbzrle-cache-size=1E";
+
 }  // namespace tierswap::attach

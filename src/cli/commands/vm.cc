@@ -139,9 +139,10 @@ void print_qemu_options(const pb::VmStatus& vm) {
       "-blockdev driver=nbd,node-name=tierswap,server.type=unix,server.path={},export={}{},"
       "reconnect-delay={},discard=unmap "
       "-device virtio-blk-pci,drive=tierswap,serial=tierswap,werror=stop,rerror=stop "
-      "-blockdev {}\n",
+      "-blockdev {} {}\n",
       attach::with_doubled_commas(vm.sockets().nbd()), attach::kHypervisorPrefix, vm.spec().name(),
-      attach::kDiskReconnectSeconds, attach::blocker_option(vm.sockets().nbd()));
+      attach::kDiskReconnectSeconds, attach::blocker_option(vm.sockets().nbd()),
+      attach::kOptionsAgainstOtherModes);
 }
 
 std::string as_xml(const std::string& text) {

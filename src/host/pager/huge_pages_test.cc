@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <linux/mman.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <fstream>
 
@@ -176,7 +177,8 @@ TEST_F(HugePageTest, NoCollapseComesBetweenASplitAndItsPunch) {
   const Mapping other = Mapping::aligned(guest.memory, kHugePageSize).value();
   std::ranges::fill(other.bytes(), 'x');
   LinuxHugePages::Note note{};
-  const LinuxHugePages huge_pages(guest.memory, guest.faults, note, ::getpid());
+  const Fd process(static_cast<int>(::syscall(SYS_pidfd_open, ::getpid(), 0)));
+  const LinuxHugePages huge_pages(guest.memory, guest.faults, note, process);
   EXPECT_TRUE(huge_pages.while_split({0, kPagesPerHugePage}, 7, [&] {
     ::madvise(other.bytes().data(), kHugePageSize, MADV_COLLAPSE);
     const Pin pin(other.bytes().data());

@@ -115,8 +115,10 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
     return fail(Code::not_found, "the guest's VM was removed");
   }
   owner = VmId{vm.id()};
+  auto ram = ReapedRam::hold(std::move(fds[attach::kMemory]), process_of(link));
+  if (!ram) return fail(ram);
   std::unique_ptr<LinuxGuestMemory> memory(
-      new LinuxGuestMemory(std::move(link), vm.name(), std::move(fds[attach::kMemory]),
+      new LinuxGuestMemory(std::move(link), vm.name(), std::move(*ram),
                            std::move(*faults), std::move(*state)));
   if (brings_versions) {
     if (const Result<> mapped = memory->map_versions(fds[attach::kVersions]); !mapped)
@@ -227,15 +229,15 @@ void LinuxGuestMemory::set_limits(ResidentLimits limits) {
   state().weight = limits.weight;
 }
 
-LinuxGuestMemory::LinuxGuestMemory(Link link, std::string name, Fd memory, Userfaultfd faults,
+LinuxGuestMemory::LinuxGuestMemory(Link link, std::string name, std::unique_ptr<ReapedRam> ram, Userfaultfd faults,
                                    GuardedMapping state)
     : link_(std::move(link)),
       name_(std::move(name)),
-      memory_(std::move(memory)),
+      ram_(std::move(ram)),
       faults_(std::move(faults)),
       state_(std::move(state)),
       process_(open_process_of(link_)),
-      huge_pages_(memory_, faults_, this->state().collapse, process_of(link_)),
+      huge_pages_(memory_, faults_, this->state().collapse, ram_->process()),
       seems_small_(divide_up(pages(), kPagesPerHugePage)) {
   if (use_.can_read_page_table()) return;
   spdlog::warn(
@@ -244,10 +246,11 @@ LinuxGuestMemory::LinuxGuestMemory(Link link, std::string name, Fd memory, Userf
       name_);
 }
 
-// If the guest has exited, closing the memfd frees all its memory, which can take seconds.
+// If the guest has exited, closing the memfd frees all its memory, which can take seconds. The
+// reaper goes on until this thread has got a core, and the memory that it needs to start.
 LinuxGuestMemory::~LinuxGuestMemory() {
   try {
-    std::thread([memory = std::move(memory_)] {}).detach();
+    std::thread([ram = std::move(ram_)] {}).detach();
   } catch (const std::system_error&) {  // At a limit on threads, it has been closed here.
   }
 }

@@ -25,6 +25,7 @@
 #include "host/pager/page_use.h"
 #include "host/pager/pager.h"
 #include "host/pager/pin_finder.h"
+#include "host/pager/reaped_ram.h"
 #include "host/pager/version_sum.h"
 #include "io/guest_memory.h"
 #include "io/linux/watch.h"
@@ -125,7 +126,7 @@ class LinuxGuestMemory final : public GuestMemory {
 
   using Flags = attach::PageFlags;
 
-  LinuxGuestMemory(Link link, std::string name, Fd memory, Userfaultfd faults,
+  LinuxGuestMemory(Link link, std::string name, std::unique_ptr<ReapedRam> ram, Userfaultfd faults,
                    GuardedMapping state);
   PagerState& state() const { return *state_.as<PagerState>(); }
   std::atomic_ref<uint64_t> word(uint64_t Flags::* flag, PageNo page) const;
@@ -153,7 +154,8 @@ class LinuxGuestMemory final : public GuestMemory {
 
   Link link_;
   std::string name_;
-  Fd memory_;
+  std::unique_ptr<ReapedRam> ram_;
+  const Fd& memory_ = ram_->file();
   Userfaultfd faults_;
   GuardedMapping state_;
   GuardedMapping versions_;  // Only saved pages are looked up, so a memfd stays sparse.

@@ -27,11 +27,11 @@ long faults_of_this_thread() {
 
 }  // namespace
 
-LinuxHugePages::LinuxHugePages(const Fd& memory, const Userfaultfd& faults, Note& note, pid_t guest)
+LinuxHugePages::LinuxHugePages(const Fd& memory, const Userfaultfd& faults, Note& note, const Fd& guest)
     : memory_(memory),
       faults_(faults),
       unregistered_(note.range_plus_one),
-      guest_(static_cast<int>(::syscall(SYS_pidfd_open, guest, 0))),
+      guest_(guest),
       may_have_any_(check_collapse(running_kernel().release).has_value()),
       support_(check_support()) {
   // A daemon that had inherited this flag would take every huge page for small ones.

@@ -20,8 +20,8 @@ class LinuxHugePages {
     uint32_t range_plus_one;
   };
 
-  // The first three outlive it.
-  LinuxHugePages(const Fd& memory, const Userfaultfd& faults, Note& note, pid_t guest);
+  // All of them outlive it. `guest` is a pidfd.
+  LinuxHugePages(const Fd& memory, const Userfaultfd& faults, Note& note, const Fd& guest);
 
   // Whether this guest can have any, and if not, why.
   const Result<>& support() const { return support_; }
@@ -48,7 +48,7 @@ class LinuxHugePages {
   const Fd& memory_;
   const Userfaultfd& faults_;
   std::atomic_ref<uint32_t> unregistered_;
-  Fd guest_;
+  const Fd& guest_;
   PageHolder holder_{memory_};
   bool may_have_any_;  // Even if this daemon can make none.
   Result<> support_;

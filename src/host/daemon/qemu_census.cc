@@ -2,14 +2,15 @@
 
 #include <sys/stat.h>
 
-#include <fstream>
+#include <bit>
 #include <map>
 #include <sstream>
 
 #include "host/daemon/tuning.h"
+#include "host/swap/kernel_file.h"
 #include "io/linux/folder.h"
+#include "io/on_worker.h"
 #include "launch/client.h"
-#include "launch/qemu_command.h"
 #include "launch/stock_qemu.h"
 
 namespace tierswap {
@@ -25,17 +26,46 @@ constexpr Duration kFreshCensusAge = 1s;
 constexpr Duration kRecentCensusWait = 50ms;
 constexpr Duration kOldestRecentCensus = 150s;
 
-std::string one_line(std::string text) {
-  text.resize(std::min(text.size(), kLongestText));
-  std::ranges::replace_if(text, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
-  return text;
+// The length of the character with which the text begins. Zero if that is not UTF-8, or could steer
+// a terminal.
+size_t printable_length(std::string_view text) {
+  const auto first = static_cast<uint8_t>(text.front());
+  const size_t length = std::countl_one(first);
+  if (length == 0) return first >= ' ' && first <= '~' ? 1 : 0;
+  if (length == 1 || length > std::min<size_t>(4, text.size())) return 0;
+  char32_t code = first & 0x7f >> length;
+  for (const char next : text.substr(1, length - 1)) {
+    if ((next & 0xc0) != 0x80) return 0;
+    code = code << 6 | (next & 0x3f);
+  }
+  constexpr std::array<char32_t, 3> kLeastByLength{0xa0, 0x800, 0x10000};
+  const bool is_surrogate = code >= 0xd800 && code < 0xe000;
+  const bool moves_text = (code >= 0x2028 && code <= 0x202e) || (code >= 0x2066 && code <= 0x2069);
+  const bool is_valid = code >= kLeastByLength[length - 2] && code <= 0x10ffff && !is_surrogate;
+  return is_valid && !moves_text ? length : 0;
 }
 
-std::vector<std::string> words_in(const fs::path& file) {
-  std::vector<std::string> words;
-  std::ifstream stream(file);
-  for (std::string word; std::getline(stream, word, '\0');) words.push_back(word);
-  return words;
+std::string one_line(std::string_view text) {
+  std::string line;
+  while (!text.empty() && line.size() < kLongestText) {
+    const size_t length = printable_length(text);
+    line += length > 0 ? text.substr(0, length) : "?";
+    text.remove_prefix(std::max<size_t>(length, 1));
+  }
+  return line;
+}
+
+std::vector<std::string> split(const std::string& text, char end) {
+  std::vector<std::string> parts;
+  std::istringstream stream(text);
+  for (std::string part; std::getline(stream, part, end);) parts.push_back(part);
+  return parts;
+}
+
+Result<std::vector<std::string>> words_in(const fs::path& file) {
+  const Result<std::string> text = read_kernel_file(file);
+  if (!text) return fail(text);
+  return split(*text, '\0');
 }
 
 std::string variable(const std::vector<std::string>& environment, const std::string& name) {
@@ -61,55 +91,76 @@ bool uses_folder(const fs::path& process, const std::vector<std::string>& enviro
 }
 
 // Linux keeps these counters, so no page table is walked.
-void measure(const fs::path& process, Qemu& qemu) {
-  std::ifstream status(process / "status");
-  for (std::string line; std::getline(status, line);) {
+Result<> measure(const fs::path& process, Qemu& qemu) {
+  const Result<std::string> status = read_kernel_file(process / "status");
+  if (!status) return fail(status);
+  for (const std::string& line : split(*status, '\n')) {
     std::string key;
     uint64_t kib = 0;
     std::istringstream(line) >> key >> kib;
     if (key == "RssAnon:" || key == "HugetlbPages:") qemu.private_bytes += kib * kKiB;
     if (key == "RssShmem:") qemu.shared_bytes = kib * kKiB;
   }
-  if (qemu.memory_socket.empty()) return;
+  if (qemu.memory_socket.empty()) return {};
   for (const fs::path& fd : list_folder(process / "fd").value_or(std::vector<fs::path>())) {
     struct stat file{};
     if (link_target(fd).starts_with("/memfd:memory-backend") && ::stat(fd.c_str(), &file) == 0)
       qemu.memfd_bytes += file.st_blocks * kStatBlockBytes;
   }
+  return {};
 }
 
-std::optional<Qemu> describe(const fs::path& process,
-                             const std::optional<fs::path>& socket_folder) {
+// It fails with `not_found` if the process is no such QEMU, or has ended.
+Result<Qemu> describe(const fs::path& process, const std::optional<fs::path>& socket_folder) {
   const auto pid = static_cast<pid_t>(std::strtol(process.filename().c_str(), nullptr, 10));
   const std::string program = fs::path(link_target(process / "exe")).filename();
   if (pid == 0 || !(program.starts_with("qemu-system-") || program.starts_with("qemu-kvm")))
-    return std::nullopt;
-  const std::vector<std::string> environment = words_in(process / "environ");
-  if (socket_folder && !uses_folder(process, environment, *socket_folder)) return std::nullopt;
-  std::vector<std::string> words = words_in(process / "cmdline");
-  if (words.empty()) return std::nullopt;
-  words.front() = launch::qemu_of_this_machine();
-  // The daemon opens no file on another user's word.
-  std::erase_if(words, [](const std::string& word) { return word.ends_with("-readconfig"); });
-  const launch::QemuCommand command(std::move(words));
-  if (command.is_machineless()) return std::nullopt;
+    return fail(Code::not_found);
+  const Result<std::vector<std::string>> environment = words_in(process / "environ");
+  if (!environment) return fail(environment);
+  if (socket_folder && !uses_folder(process, *environment, *socket_folder))
+    return fail(Code::not_found);
+  const Result<launch::QemuCommand> command = command_of(process);
+  if (!command) return fail(command);
+  if (command->is_machineless()) return fail(Code::not_found);
   Qemu qemu{.pid = pid,
-            .name = one_line(command.guest_name().value_or("process " + std::to_string(pid))),
-            .uuid = one_line(command.uuid()),
-            .ram_bytes = command.ram_bytes(),
-            .anonymous_ram_bytes = command.anonymous_ram_bytes(),
-            .memory_socket = variable(environment, preload::kSocket),
-            .why_unpaged = one_line(variable(environment, launch::kWhyUnpagedVariable))};
-  measure(process, qemu);
+            .name = one_line(command->guest_name().value_or("process " + std::to_string(pid))),
+            .uuid = one_line(command->uuid()),
+            .ram_bytes = command->ram_bytes(),
+            .anonymous_ram_bytes = command->anonymous_ram_bytes(),
+            .memory_socket = variable(*environment, preload::kSocket),
+            .why_unpaged = one_line(variable(*environment, launch::kWhyUnpagedVariable))};
+  for (const preload::Block& block : command->memory_blocks()) {
+    if (!block.is_ram) qemu.device_blocks.push_back(block.bytes);
+  }
+  if (const Result<> measured = measure(process, qemu); !measured) return fail(measured);
   return qemu;
 }
 
 }  // namespace
 
-std::vector<Qemu> find_qemus(const fs::path& proc, const std::optional<fs::path>& socket_folder) {
+Result<launch::QemuCommand> command_of(const fs::path& process) {
+  Result<std::vector<std::string>> words = words_in(process / "cmdline");
+  if (!words) return fail(words);
+  if (words->empty()) return fail(Code::not_found);
+  words->front() = launch::qemu_of_this_machine();
+  // The daemon opens no file on another user's word.
+  std::erase_if(*words, [](const std::string& word) { return word.ends_with("-readconfig"); });
+  return launch::QemuCommand(std::move(*words));
+}
+
+Result<std::vector<Qemu>> list_qemus(const fs::path& proc,
+                                     const std::optional<fs::path>& socket_folder) {
+  const auto failure = [](const Error& cause) {
+    return fail(Code::unreachable, "the QEMUs cannot be listed: " + cause.message);
+  };
+  const Result<std::vector<fs::path>> processes = list_folder(proc);
+  if (!processes) return failure(processes.error());
   std::vector<Qemu> found;
-  for (const fs::path& process : list_folder(proc).value_or(std::vector<fs::path>())) {
-    if (std::optional<Qemu> qemu = describe(process, socket_folder)) found.push_back(*qemu);
+  for (const fs::path& process : *processes) {
+    Result<Qemu> qemu = describe(process, socket_folder);
+    if (!qemu && !failed_with(qemu, Code::not_found)) return failure(qemu.error());
+    if (qemu) found.push_back(std::move(*qemu));
   }
   std::ranges::sort(found, {}, &Qemu::name);
   return found;
@@ -154,10 +205,7 @@ Task<Result<std::vector<Qemu>>> QemuCensus::take_by(Time deadline) {
 }
 
 Task<> QemuCensus::look() {
-  const auto found = std::make_shared<std::vector<Qemu>>();
-  co_await loop_.offload(
-      [found, folder = socket_folder_] { *found = find_qemus("/proc", folder); });
-  found_ = std::move(*found);
+  found_ = co_await on_worker(loop_, std::bind_front(list_qemus, "/proc", socket_folder_));
   found_at_ = loop_.now();
   ++looks_ended_;
   ended_.notify();

@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "format/status.pb.h"
 #include "io/signal.h"
+#include "launch/qemu_command.h"
 
 namespace tierswap {
 
@@ -21,17 +22,26 @@ struct Qemu {
   std::string uuid;
   uint64_t ram_bytes = 0;
   uint64_t anonymous_ram_bytes = 0;
-  std::string memory_socket;   // If it has started paged.
-  std::string why_unpaged;     // Otherwise, if its launcher has said.
-  uint64_t private_bytes = 0;  // With hugetlbfs's pages.
-  uint64_t shared_bytes = 0;   // What it has mapped, so with paged RAM.
-  uint64_t memfd_bytes = 0;    // In its own memory back ends, so without.
+  std::string memory_socket;              // If it has started paged.
+  std::string why_unpaged;                // Otherwise, if its launcher has said.
+  uint64_t private_bytes = 0;             // With hugetlbfs's pages.
+  uint64_t shared_bytes = 0;              // What it has mapped, so with paged RAM.
+  uint64_t memfd_bytes = 0;               // In its own memory back ends, so without.
+  std::vector<uint64_t> device_blocks{};  // The sizes of back ends that are no RAM, as of ivshmem.
 };
 
+// Of a QEMU or its launcher, given its folder in /proc. It fails with `not_found` if that has
+// ended.
+Result<launch::QemuCommand> command_of(const std::filesystem::path& process);
+
 // It blocks, and may do so for as long as a process hangs in the kernel. Without a socket
-// folder, it finds every QEMU of the machine.
-std::vector<Qemu> find_qemus(const std::filesystem::path& proc,
-                             const std::optional<std::filesystem::path>& socket_folder);
+// folder, it finds every QEMU of the machine. It fails rather than leave one out.
+Result<std::vector<Qemu>> list_qemus(const std::filesystem::path& proc,
+                                     const std::optional<std::filesystem::path>& socket_folder);
+inline std::vector<Qemu> find_qemus(const std::filesystem::path& proc,
+                                    const std::optional<std::filesystem::path>& socket_folder) {
+  return list_qemus(proc, socket_folder).value_or(std::vector<Qemu>());
+}
 
 struct Accounting {
   std::string vm;  // Of its RAM, while that is paged.
@@ -60,7 +70,7 @@ class QemuCensus {
   std::filesystem::path socket_folder_;
   uint64_t looks_begun_ = 0;
   uint64_t looks_ended_ = 0;
-  std::vector<Qemu> found_;
+  Result<std::vector<Qemu>> found_;
   Time found_at_ = Time::min();
   Signal ended_;
   Scope tasks_;

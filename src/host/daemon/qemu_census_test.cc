@@ -38,7 +38,11 @@ class QemuCensusTest : public testing::Test {
     for (const std::string& entry : environment) variables << entry << '\0';
   }
 
-  std::vector<Qemu> found() const { return find_qemus(scratch_ / "proc", sockets_); }
+  Result<std::vector<Qemu>> listed() const { return list_qemus(scratch_ / "proc", sockets_); }
+  std::vector<Qemu> found() const { return listed().value(); }
+  fs::path file_of(int pid, const char* name) const {
+    return scratch_ / "proc" / std::to_string(pid) / name;
+  }
 
  private:
   ScratchFolder scratch_;
@@ -57,6 +61,21 @@ TEST_F(QemuCensusTest, FindsOnlyThisHostsGuests) {
 TEST_F(QemuCensusTest, CountsAllOfAnUnpagedGuestAndSaysWhyOnOneLine) {
   add(1, "/usr/bin/qemu-system-x86_64", {}, {"TIERSWAP_WHY_UNPAGED=a\n\x1b\xff device"});
   EXPECT_THAT(account_for(found().at(0), {}), FieldsAre("", "a??? device", 7 * kMiB));
+}
+
+TEST_F(QemuCensusTest, ANameKeepsItsLettersAndLosesWhatSteersATerminal) {
+  const std::string letters = "Büro почта 倉庫 🙂";
+  add(1, "/usr/bin/qemu-kvm", {"-name", letters + "\u009b\u202c\xc0\xaf\xed\xa0\x80\xe2\x82"}, {});
+  EXPECT_EQ(found().at(0).name, letters + std::string(12, '?'));
+}
+
+TEST_F(QemuCensusTest, WhatCannotBeReadIsNotTakenForAbsent) {
+  EXPECT_FALSE(listed());
+  add(1, "/usr/bin/qemu-kvm", {}, {});
+  fs::remove(file_of(1, "environ"));
+  EXPECT_TRUE(found().empty()) << "it has ended";
+  fs::create_directory(file_of(1, "environ"));
+  EXPECT_FALSE(listed());
 }
 
 TEST_F(QemuCensusTest, LeavesOutPagedRamUntilTheGuestIsReleased) {

@@ -117,9 +117,8 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
   owner = VmId{vm.id()};
   auto ram = ReapedRam::hold(std::move(fds[attach::kMemory]), process_of(link));
   if (!ram) return fail(ram);
-  std::unique_ptr<LinuxGuestMemory> memory(
-      new LinuxGuestMemory(std::move(link), vm.name(), std::move(*ram),
-                           std::move(*faults), std::move(*state)));
+  std::unique_ptr<LinuxGuestMemory> memory(new LinuxGuestMemory(
+      std::move(link), vm.name(), std::move(*ram), std::move(*faults), std::move(*state)));
   if (brings_versions) {
     if (const Result<> mapped = memory->map_versions(fds[attach::kVersions]); !mapped)
       return fail(mapped);
@@ -229,8 +228,8 @@ void LinuxGuestMemory::set_limits(ResidentLimits limits) {
   state().weight = limits.weight;
 }
 
-LinuxGuestMemory::LinuxGuestMemory(Link link, std::string name, std::unique_ptr<ReapedRam> ram, Userfaultfd faults,
-                                   GuardedMapping state)
+LinuxGuestMemory::LinuxGuestMemory(Link link, std::string name, std::unique_ptr<ReapedRam> ram,
+                                   Userfaultfd faults, GuardedMapping state)
     : link_(std::move(link)),
       name_(std::move(name)),
       ram_(std::move(ram)),

@@ -27,7 +27,8 @@ long faults_of_this_thread() {
 
 }  // namespace
 
-LinuxHugePages::LinuxHugePages(const Fd& memory, const Userfaultfd& faults, Note& note, const Fd& guest)
+LinuxHugePages::LinuxHugePages(const Fd& memory, const Userfaultfd& faults, Note& note,
+                               const Fd& guest)
     : memory_(memory),
       faults_(faults),
       unregistered_(note.range_plus_one),

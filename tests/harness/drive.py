@@ -55,14 +55,13 @@ class Drive(contextlib.ExitStack):
             # losetup would resolve the path, and so leave the server's mounts.
             config = struct.pack("=II52xI240x", file.fileno(), sector_size, LO_FLAGS_AUTOCLEAR | LO_FLAGS_DIRECT_IO)
             while True:
-                device = self.enter_context(open(f"/dev/loop{fcntl.ioctl(control, LOOP_CTL_GET_FREE)}", "r+b"))
-                try:
-                    fcntl.ioctl(device, LOOP_CONFIGURE, config)
-                    return device.name
-                except OSError as error:
-                    device.close()
-                    if error.errno != errno.EBUSY:
-                        raise
+                with open(f"/dev/loop{fcntl.ioctl(control, LOOP_CTL_GET_FREE)}", "r+b") as device:
+                    try:
+                        fcntl.ioctl(device, LOOP_CONFIGURE, config)
+                        return self.enter_context(open(device.name, "rb")).name  # A node takes no blank device that has a writer.
+                    except OSError as error:
+                        if error.errno != errno.EBUSY:
+                            raise
 
     def give_to(self, cluster: Cluster, name: str, sector_size: int = 512) -> str:
         """Stops the node, and moves its NVM to this drive as docs/deployment.md says. Returns the device."""

@@ -73,12 +73,16 @@ class Setup(unittest.TestCase):
     @needs_drives
     def test_a_drive_is_taken_only_if_all_of_it_is_blank_and_free(self) -> None:
         blank = self.blank_drive(size := 16 * MIB + 512)
-        with open(os.open(blank, os.O_RDWR | os.O_SYNC), "r+b", buffering=0) as drive:
-            for offset, mark in (0, b"tierswap"), (9 * MIB + 1, b"\1"), (size - 1, b"\1"):
-                os.pwrite(drive.fileno(), mark, offset)
-                self.assert_refuses("holds something else", blank, "--size", "4MiB")
-                self.assertTrue((self.scratch / "drive").read_bytes() == (bytes(offset) + mark).ljust(size, b"\0"))
-                os.pwrite(drive.fileno(), bytes(len(mark)), offset)
+
+        def write(data: bytes, offset: int) -> None:
+            with open(os.open(blank, os.O_RDWR | os.O_SYNC), "r+b", buffering=0) as drive:
+                os.pwrite(drive.fileno(), data, offset)
+
+        for offset, mark in (0, b"tierswap"), (9 * MIB + 1, b"\1"), (size - 1, b"\1"):
+            write(mark, offset)
+            self.assert_refuses("holds something else", blank, "--size", "4MiB")
+            self.assertTrue((self.scratch / "drive").read_bytes() == (bytes(offset) + mark).ljust(size, b"\0"))
+            write(bytes(len(mark)), offset)
         self.assert_refuses("has only 16", blank, "--size", "17MiB")
         with open(os.open(blank, os.O_RDONLY | os.O_EXCL)):
             self.assert_refuses("is in use", blank)

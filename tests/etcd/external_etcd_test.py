@@ -71,11 +71,11 @@ class ClusterOnPlainEtcd(Cluster):
         self.hosts = hosts
         self.etcd = PlainEtcd(self.scratch / "etcd")
         self.folders = ["--data", self.dir, "--runtime", self.dir / "run"]
-        self.ip, self.next_port = free_address(), 17400
+        self.next_port = 17400
 
     def machine(self):
         self.next_port += 2
-        return f"{self.ip}:{self.next_port}"
+        return f"{free_address()}:{self.next_port}"
 
     def start(self):
         self.etcd.start()

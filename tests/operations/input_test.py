@@ -61,7 +61,7 @@ class Machines(unittest.TestCase):
         self.init(data="/srv/swap", runtime="/run/swap")
         for role, words, folders in [
             ("pool", ["--machine=127.0.0.3"], ("/srv/swap/pool-node", "/run/swap/pool-node")),
-            ("pool", ["--machine=127.0.0.3:7500"], ("/srv/swap/pool-node-7500", "/run/swap/pool-node-7500")),
+            ("pool", ["--machine=127.0.0.4:7500"], ("/srv/swap/pool-node-7500", "/run/swap/pool-node-7500")),
             ("host", ["--machine=127.0.0.3", "--data=/var/lib/tierswap"], ("/var/lib/tierswap/host", "/run/swap/host")),
         ]:
             config = tomllib.loads(Path(self.add(role, *words).stdout.strip()).read_text())

@@ -239,11 +239,12 @@ Bytes start_mark(const pb::Superblock& at_start) {
 std::unexpected<Error> refuse_damaged_disk(std::string_view finding) {
   return fail(
       Code::corrupt,
-      fmt::format("the NVM is damaged: {}. Nothing on it has been changed. Mend the device, and "
-                  "start again. Or empty the data folder, and erase any `nvm_device` with "
-                  "`blkdiscard --force --zeroout`, to go on without it: a host then loses every "
-                  "page that is not in the pool, and a pool node every segment that has no other "
-                  "copy",
+      fmt::format("the NVM is damaged: {}. Nothing on it has been changed. If it is a device, "
+                  "first see whether `nvm_device` still leads to this node's drive, since names "
+                  "can move. Otherwise mend the device, and start again. Or empty the data folder, "
+                  "and set any `nvm_device` to a blank drive, to go on without it: a host then "
+                  "loses every page that is not in the pool, and a pool node every segment that "
+                  "has no other copy",
                   finding));
 }
 

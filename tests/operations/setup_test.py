@@ -3,15 +3,18 @@
 import itertools
 import os
 import shutil
+import stat
 import subprocess
 import tomllib
 import unittest
 from pathlib import Path
 
 from tests.harness.drive import needs_drives
+from tests.harness.node import empty_folder
 from tests.harness.processes import ROOT, TIERSWAP, run
 from tests.harness.scratch import scratch_folder
 from tests.harness.system_calls import injection
+from tests.operations.device_test import guest_on
 
 MIB = 1 << 20
 UNIT = "etc/systemd/system/var-lib-tierswap-host.mount"
@@ -90,6 +93,33 @@ class Setup(unittest.TestCase):
         self.assertEqual((os.path.realpath(str(self.host()["nvm_device"])), self.host()["nvm"]), (blank, "16MiB"))
         self.assert_refuses(STOPS_AT_SYSTEMD, blank)
         self.assert_refuses("whose pages are not on", self.folder)
+
+    @needs_drives
+    def test_a_running_guests_blank_disk_is_refused(self) -> None:
+        """libvirt gives each domain device nodes of its own, so that its locks are not seen outside."""
+        blank = self.blank_drive(16 * MIB)
+        os.mknod(own_node := self.scratch / "node", stat.S_IFBLK | 0o600, os.stat(blank).st_rdev)
+        for disk, reason in (blank, "has it open for writing"), (own_node, "has it open for writing"), (f"{blank},readonly=on", "has locked it"):
+            with guest_on(disk) as complaint:
+                self.assertEqual(complaint, "")
+                self.assert_refuses(reason, blank)
+        self.assertIn(STOPS_AT_SYSTEMD, self.setup(blank).stderr)
+
+    @needs_drives
+    def test_no_name_is_recorded_that_a_drives_namespaces_share(self) -> None:
+        blank = self.blank_drive(16 * MIB)
+        (by_id := self.scratch / "dev/disk/by-id").mkdir(parents=True)
+        run("cp", "--archive", blank, "/dev/null", "/dev/urandom", self.scratch / "dev")
+        own_dev = "sh", "-ec", 'mount --no-mtab --bind "$0" /dev; exec "$@"', str(self.scratch / "dev")
+        for end in "", "-part1":
+            shared, own, by_eui = (f"nvme-{name}{end}" for name in ("Model_7", "Model_7_1", "eui.0025"))
+            empty_folder(by_id)
+            for name in shared, own, by_eui:
+                (by_id / name).symlink_to(blank)
+            for given, recorded in (blank, own), (shared, own), (own, own), (by_eui, by_eui):
+                self.reset()
+                self.assertIn(STOPS_AT_SYSTEMD, self.setup(Path("/dev/disk/by-id", given), under=own_dev).stderr)
+                self.assertEqual(self.host()["nvm_device"], f"/dev/disk/by-id/{recorded}")
 
     def test_a_slip_is_refused_with_its_cause(self) -> None:
         self.assert_refuses("cannot find the drive or folder", self.folder / "absent")

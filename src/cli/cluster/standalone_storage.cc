@@ -32,15 +32,27 @@ bool is_same(const fs::path& one, const fs::path& other) {
   return !absent && real == fs::canonical(other, absent);
 }
 
+// udev calls each namespace of an NVMe drive nvme-MODEL_SERIAL_N, and gives nvme-MODEL_SERIAL to
+// whichever had the last event. The same holds for their partitions.
+void drop_names_that_namespaces_share(std::vector<fs::path>& names) {
+  static const std::regex kOfOneNamespace(R"((.*/nvme-.*)_\d+(-part\d+)?)");
+  for (const fs::path& name : std::vector(names)) {
+    if (std::smatch parts; std::regex_match(name.native(), parts, kOfOneNamespace))
+      std::erase(names, fs::path(parts.str(1) + parts.str(2)));
+  }
+}
+
 // The kernel's names, such as nvme1n1, follow the order in which it finds the drives at each boot.
 fs::path lasting_name(const fs::path& drive) {
+  std::vector<fs::path> names;
   for (const char* folder : {"/dev/disk/by-id", "/dev/disk/by-partuuid", "/dev/disk/by-path"}) {
-    std::vector<fs::path> names = list_folder(folder).value_or(std::vector<fs::path>());
-    std::ranges::sort(names);
-    const auto found = std::ranges::find_if(names, std::bind_front(is_same, drive));
-    if (found != names.end()) return *found;
+    std::vector<fs::path> links = list_folder(folder).value_or(std::vector<fs::path>());
+    std::ranges::sort(links);
+    std::ranges::copy_if(links, std::back_inserter(names), std::bind_front(is_same, drive));
   }
-  return drive;
+  drop_names_that_namespaces_share(names);
+  const bool is_lasting = std::ranges::count(names, drive.lexically_normal()) > 0;
+  return is_lasting || names.empty() ? drive : names.front();
 }
 
 bool lists_mount(const char* table, const fs::path& point) {

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/size.h"
+#include "io/linux/device_users.h"
 #include "io/linux/disk_calls.h"
 #include "io/linux/tuning.h"
 
@@ -22,45 +23,54 @@ namespace fs = std::filesystem;
 constexpr ByteView kNoteText = "This node's NVM is a block device. Bytes in use: ";
 constexpr ByteView kOwnMark = "tierswap";  // Each superblock and each start mark begins with it.
 
-// A daemon of release 0.2.0 could die and give up its claim while its writes went on.
-bool has_writes_in_flight(const Fd& device) {
-  struct stat about{};
-  ::fstat(device.get(), &about);
+struct Requests {
   int reads = 0;
   int writes = 0;
+};
+
+Requests in_flight_on(const Fd& device) {
+  struct stat about{};
+  ::fstat(device.get(), &about);
+  Requests requests;
   std::ifstream(
       fmt::format("/sys/dev/block/{}:{}/inflight", major(about.st_rdev), minor(about.st_rdev))) >>
-      reads >> writes;
-  return writes > 0;
+      requests.reads >> requests.writes;
+  return requests;
 }
 
 // The kernel grants O_EXCL only while no file system, array, volume or other daemon has the device.
+// A dead daemon keeps its claim until its last request has ended, except that one of release 0.2.0
+// could give it up while its writes went on.
 Result<Fd> claim(const Fd& device, const fs::path& path, int access = O_RDWR) {
+  bool was_ever_idle = false;
   for (Duration waited{};; waited += 2ms) {
     Fd claimed = reopen(device, access | O_EXCL | O_DIRECT);
     if (!claimed && errno != EBUSY) return fail_errno("cannot open " + path.native());
-    if (claimed && !has_writes_in_flight(claimed)) return claimed;
+    const Requests requests = in_flight_on(device);
+    was_ever_idle |= requests.reads + requests.writes == 0;
+    if (claimed && requests.writes == 0) {
+      if (const Result<> warned = warn_others_off(claimed, path); !warned) return fail(warned);
+      return claimed;
+    }
     if (waited >= tuning::kNvmLockTimeout) {
-      return fail(
-          Code::conflict,
-          path.native() + " is in use: " +
-              (claimed
-                   ? "another process's writes to it have not ended"
-                   : "mounted, part of an array or a volume group, or held by another process"));
+      const char* why =
+          claimed ? "another process's writes to it have not ended"
+          : was_ever_idle
+              ? "mounted, part of an array or a volume group, or held by another process"
+              : "its holder's requests have not ended. If that is a daemon which has stopped, the "
+                "drive hangs; start again once it answers";
+      return fail(Code::conflict, fmt::format("{} is in use: {}", path.native(), why));
     }
     std::this_thread::sleep_for(2ms);
   }
 }
 
 // A block that cannot be read shows nothing.
-bool has_own_mark(const Fd& device) {
-  for (const uint64_t offset : {uint64_t{0}, kPageSize}) {
-    const SectorBuffer block(offset, kPageSize, kPageSize);
-    if (read_fully(device.get(), offset, block.all()) != 0) continue;
-    const ByteView bytes(block.all().data(), kPageSize);
-    if (bytes.starts_with(kOwnMark) || bytes.substr(kSectorSize).starts_with(kOwnMark)) return true;
-  }
-  return false;
+bool has_own_mark(const Fd& device, uint64_t offset) {
+  const SectorBuffer block(offset, kPageSize, kPageSize);
+  if (read_fully(device.get(), offset, block.all()) != 0) return false;
+  const ByteView bytes(block.all().data(), kPageSize);
+  return bytes.starts_with(kOwnMark) || bytes.substr(kSectorSize).starts_with(kOwnMark);
 }
 
 Result<> check_zeros(const Fd& device, const fs::path& path, uint64_t from, uint64_t end) {
@@ -72,19 +82,28 @@ Result<> check_zeros(const Fd& device, const fs::path& path, uint64_t from, uint
       return fail_errno("cannot read " + path.native(), error);
     if (!zeros.starts_with(ByteView(part.data(), part.size()))) {
       return fail(Code::conflict,
-                  fmt::format("{0} holds something else. Nothing on it has been changed. If nobody "
-                              "needs that, erase it with `blkdiscard --force --zeroout {0}`",
+                  fmt::format("{} holds something else. Nothing on it has been changed. Names can "
+                              "move, so see with `lsblk --fs` whether this one leads to the drive "
+                              "that you mean. A node takes only one that is all zeros",
                               path.native()));
     }
   }
   return {};
 }
 
-// Arrays and partition tables may have their records at the very end, so that is read first.
-Result<> check_end_and_start(const Fd& device, const fs::path& path, uint64_t whole,
-                             uint64_t size) {
-  const Result<> blank = check_zeros(device, path, whole - std::min(whole, kMiB), whole);
-  return blank ? check_zeros(device, path, 0, size) : blank;
+// Arrays and partition tables may have their records at the very end, so that is read first. The
+// rest can take an hour, in which a guest may be given the device. `own` is a part that is left
+// out.
+Result<> check_unused(const Fd& device, const fs::path& path, uint64_t whole, uint64_t size,
+                      ByteRange own = {}) {
+  const auto check_part = [&](uint64_t from, uint64_t end) {
+    const Result<> blank = check_zeros(device, path, from, std::min(end, own.offset));
+    return blank ? check_zeros(device, path, std::max(from, own.offset + own.length), end) : blank;
+  };
+  Result<> unused = check_has_no_other_user(device, path);
+  if (unused) unused = check_part(whole - std::min(whole, kMiB), whole);
+  if (unused) unused = check_part(0, size);
+  return unused ? check_has_no_other_user(device, path) : unused;
 }
 
 }  // namespace
@@ -103,9 +122,7 @@ Result<UnusedDevice> UnusedDevice::claim(const fs::path& path) {
   return UnusedDevice(std::move(*device), path, size);
 }
 
-Result<> UnusedDevice::check_blank() const {
-  return check_end_and_start(device_, path_, size_, size_);
-}
+Result<> UnusedDevice::check_blank() const { return check_unused(device_, path_, size_, size_); }
 
 uint64_t size_in_device_note(const fs::path& note) {
   std::ifstream file(note);
@@ -180,9 +197,13 @@ Result<FoundStorage> open_block_device(const fs::path& device, const fs::path& n
                     device.native(), whole, format_size(size)));
   }
   // The journal judges a used device, as it does a used file, before anything is written.
-  if (noted == 0 && !has_own_mark(*opened)) {
-    if (const Result<> blank = check_end_and_start(*opened, device, whole, size); !blank)
-      return fail(blank);
+  if (noted == 0 && !has_own_mark(*opened, 0) && !has_own_mark(*opened, kPageSize)) {
+    // A power cut in a first start may leave only the superblock at the end. So may a file system
+    // that was made over a former node's data, and hence all the rest must be blank.
+    const uint64_t last = size - size % kPageSize - kPageSize;
+    const ByteRange own = has_own_mark(*opened, last) ? ByteRange{last, kPageSize} : ByteRange{};
+    if (const Result<> unused = check_unused(*opened, device, whole, size, own); !unused)
+      return fail(unused);
   }
   // A predecessor may have died between a write and its sync.
   if (::fdatasync(opened->get()) != 0) return fail_errno("cannot sync " + device.native());

@@ -1,6 +1,6 @@
 // Opens the first part of a raw block device as a node's NVM, for one process alone. It takes a
-// device only if tierswap has used it, or all of that part reads as zeros. So it never overwrites
-// anything else, whether or not it would recognise it. These calls block.
+// device only if tierswap has used it, or all of that part reads as zeros and no guest has it. So
+// it never overwrites anything else, whether or not it would recognise it. These calls block.
 //
 // Where the NVM file would be, a note says how much of the device is in use. So a blank device in
 // the place of a used one is not taken for a new disk, and no new file takes the device's place.
@@ -20,7 +20,8 @@ class UnusedDevice {
   static Result<UnusedDevice> claim(const std::filesystem::path& path);
 
   uint64_t size() const { return size_; }
-  // Reads all of it, and fails unless it has only zeros. Another node's data is no exception.
+  // Reads all of it, and fails unless it has only zeros and no other user. Another node's data is
+  // no exception.
   Result<> check_blank() const;
 
  private:

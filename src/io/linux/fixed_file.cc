@@ -22,7 +22,8 @@ Result<> lock(const Fd& file, const fs::path& path) {
     if (errno != EWOULDBLOCK) return fail_errno("cannot lock " + path.native());
     if (waited >= tuning::kNvmLockTimeout) {
       return fail(Code::conflict,
-                  fmt::format("{} is in use by another process; stop it, or choose another folder",
+                  fmt::format("{} is in use by another process. Stop that; or if a daemon has just "
+                              "ended, its drive hangs, so start again once that answers",
                               path.parent_path().native()));
     }
     std::this_thread::sleep_for(2ms);
@@ -166,8 +167,7 @@ Result<Fd> open_fixed_file(const fs::path& path, uint64_t size, bool may_grow, b
     return fail(
         Code::invalid,
         fmt::format(
-            "{} holds {} bytes, not the {} asked for, and cannot {}; set the NVM size back, or "
-            "choose another folder{}",
+            "{} holds {} bytes, not the {} asked for, and cannot {}; set the NVM size back{}",
             full.native(), found, size, found < size ? "grow" : "shrink",
             found < size ? ". If it is an unfinished copy, finish that instead" : ""));
   }

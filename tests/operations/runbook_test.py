@@ -1,14 +1,13 @@
 """The runbook's blocks of commands lose no page when they are pasted twice, are interrupted, or lack a tool."""
 
 import os
-import re
 import unittest
 from pathlib import Path
 
 from tests.harness.cluster import Cluster
 from tests.harness.drive import Drive, needs_drives
 from tests.harness.nbd_client import PAGE, NbdClient
-from tests.harness.processes import is_running, run, wait_until
+from tests.harness.processes import is_running, wait_until
 from tests.harness.runbook import commands_in, paste
 
 HOST, SIZE = "host/0", 32 << 20
@@ -127,14 +126,14 @@ class Clearing(RunbookTest):
 class GivingUpADevice(RunbookTest):
     def test_the_advice_for_a_damaged_one_brings_the_host_back(self) -> None:
         drive, log = self.enterContext(Drive(SIZE)), self.cluster.node(HOST).log
-        device = drive.give_to(self.cluster, HOST)
+        drive.give_to(self.cluster, HOST)
         drive.contents[2 * PAGE:-PAGE] = os.urandom(SIZE - 3 * PAGE)
         self.cluster.restart(HOST)
         wait_until(lambda: not is_running(self.cluster.nodes[HOST]["pid"]), self.cluster.logs)
-        advice = re.search("is damaged.*empty the data folder.*`(blkdiscard .*?)`", log.read_text())
-        self.assertTrue(advice, log.read_text())
+        self.assertRegex(log.read_text(), "is damaged.*empty the data folder, and set any `nvm_device` to a blank drive")
+        self.assertNotRegex(log.read_text(), "erase|blkdiscard")
         self.cluster.wipe(HOST)
-        run(*advice[1].split(), device)
+        self.cluster.node(HOST).configure(nvm_device=self.enterContext(Drive(SIZE)).attach())
         self.cluster.restart(HOST)
         self.cluster.wait_healthy()
 

@@ -96,7 +96,11 @@ class Installed(unittest.TestCase):
                 self.machine.cut_power()
                 self.machine.boot()
 
+        self.assertIn("would freeze: other@0.", self.machine.refusal("dpkg --purge tierswap"))
+        self.sh("tierswap status && test -L /usr/bin/qemu-system-x86_64 && virsh destroy other")
+        self.sh("while tierswap vm ls | grep '^other@0'; do sleep 1; done")
         self.assertIn("QEMU emulator", self.sh("dpkg --purge tierswap && test ! -L /usr/bin/qemu-system-x86_64 && qemu-system-x86_64 --version"))
+        self.assertEqual(self.sh("systemctl is-active tierswap-host tierswap-etcd-member || true").split(), ["inactive"] * 2)
 
     def test_a_host_in_a_folder_waits_for_its_drive_and_can_be_removed(self) -> None:
         folder = "'/srv/100% fast'"

@@ -9,6 +9,7 @@
 #include "base/size.h"
 #include "base/versions.h"
 #include "io/gather.h"
+#include "io/patience.h"
 #include "rpc/peer.h"
 
 namespace tierswap {
@@ -87,6 +88,7 @@ Result<> check_two_work_without(const std::string& node, const Replies& statuses
 
 Task<Result<Removal::Report>> Removal::remove_host(RemovalOrder order) {
   const std::string host = host_name(order.id);
+  begin(host);
   const Result<Roster> roster = co_await registry_.roster();
   if (!roster) co_return fail(roster);
   const Addresses pool = co_await locate_pool(*roster, order.listed_addresses);
@@ -179,6 +181,7 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
 
 Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
   const std::string node = node_name(PoolNodeId{order.id});
+  begin(node);
   const Result<Roster> roster = co_await registry_.roster();
   if (!roster) co_return fail(roster);
   const auto member = std::ranges::find(roster->pool_members, order.id, &pb::PoolMember::id);
@@ -239,9 +242,7 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
     if (host_named(name) && !roster.retired.contains(name)) nodes->try_emplace(name, address);
   }
   nodes->insert(pool.begin(), pool.end());
-  // With --force the operator has decided, and hosts may be waiting for the retirement.
-  const Time read_until = order.force ? loop_.now() + tuning::kForcedRemovalReadTime : kNever;
-  const RiskSurvey survey = co_await survey_for(node, *nodes, read_until);
+  const RiskSurvey survey = co_await survey_for(node, *nodes, order.force);
   if (const Result<> known = check_release(node); !known) co_return fail(known);
   if (survey.starting.contains(node)) {
     co_return fail(Code::conflict,
@@ -281,9 +282,10 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
 
 // If the node is silent, the others read their single copies, and the survey is repeated until the
 // hosts can tell what those nodes hold.
-Task<RiskSurvey> Removal::survey_for(std::string node, Addresses nodes, Time read_until) {
+Task<RiskSurvey> Removal::survey_for(std::string node, Addresses nodes, bool is_forced) {
   std::vector<std::string> silent_in_pool;
   Time steady_since = loop_.now();
+  bool has_tried_reading = false;
   bool has_read = false;
   for (Retry retry(loop_, tuning::kRemovalInventoryRetry);; co_await retry.wait()) {
     const Time asked_at = loop_.now();
@@ -297,7 +299,9 @@ Task<RiskSurvey> Removal::survey_for(std::string node, Addresses nodes, Time rea
       steady_since = asked_at;
       has_read = false;
     }
-    if (const Time until = std::exchange(read_until, Time::min()); loop_.now() < until) {
+    if (!std::exchange(has_tried_reading, true)) {
+      // With --force the operator has decided, and hosts may be waiting for the retirement.
+      const Time until = is_forced ? loop_.now() + tuning::kForcedRemovalReadTime : kNever;
       has_read = co_await read_single_copies(nodes, survey.replies, until);
       steady_since = loop_.now();
       retry.reset();
@@ -557,14 +561,37 @@ Task<Replies> Removal::ask_all(Addresses nodes, pb::Request request,
 
 // A node that is only restarting must not be taken for dead, so a failed call is repeated. That
 // happens at least once, since this process may itself have stood still during the first.
+//
+// The node that is to be removed loses its pages if it passes for dead, so it gets as long as any
+// command gives a silent node. It gets that once for each silence, since it is asked in rounds.
 Task<pb::Reply> Removal::ask(std::string node, std::string address, pb::Request request) {
-  Peer peer(loop_, network_, node, std::move(address));
-  for (Retry retry(loop_, tuning::kRemovalAnswerRetry);; co_await retry.wait()) {
+  Peer peer(loop_, network_, node, address);
+  std::optional<Patience> patience;
+  if (node == subject_ && !subject_is_dead_at_.contains(address))
+    patience.emplace(loop_, tuning::kAdminConnectRetry);
+  for (Retry retry(loop_, tuning::kRemovalAnswerRetry);;) {
     pb::Reply reply = co_await peer.call(request, tuning::kRemovalAnswerRetry.timeout);
     if (reply.id() == 0 && reply.error_message().ends_with(kOtherReleaseAdvice))
       of_other_release_.insert(node);
-    if (outcome(reply) || (retry.attempts() > 1 && retry.is_exhausted())) co_return reply;
+    if (outcome(reply)) {
+      if (node == subject_) subject_is_dead_at_.erase(address);
+      co_return reply;
+    }
+    if (patience ? patience->is_exhausted() : retry.attempts() > 1 && retry.is_exhausted()) {
+      if (node == subject_ && !reply.is_starting()) subject_is_dead_at_.insert(address);
+      co_return reply;
+    }
+    if (patience) {
+      co_await patience->wait();
+    } else {
+      co_await retry.wait();
+    }
   }
+}
+
+void Removal::begin(std::string node) {
+  subject_ = std::move(node);
+  subject_is_dead_at_.clear();
 }
 
 Result<> Removal::check_release(const std::string& node) const {

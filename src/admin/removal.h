@@ -1,5 +1,6 @@
 // What `tierswap host rm` and `tierswap pool rm` do. It uses only the interfaces in io/, so the
-// simulator runs it too. Only the thread of the loop that it was given may use it.
+// simulator runs it too. Only the thread of the loop that it was given may use it, for one
+// removal at a time.
 //
 // Each removal has one point of no return: the write of the node's key under retired/ in etcd.
 // Before it nothing has changed, except that a pool node which never joined no longer can.
@@ -49,10 +50,11 @@ class Removal {
   using Addresses = std::map<std::string, std::string>;  // By the nodes' names.
   using Replies = std::map<std::string, pb::Reply>;      // Of the nodes that answered.
 
+  void begin(std::string node);
   Task<Result<Report>> check_host(RemovalOrder order, Addresses pool);
   Task<Result<Report>> check_pool_node(RemovalOrder order, Roster roster, Addresses pool,
                                        std::optional<Registry::Check>& check);
-  Task<RiskSurvey> survey_for(std::string node, Addresses nodes, Time read_until);
+  Task<RiskSurvey> survey_for(std::string node, Addresses nodes, bool is_forced);
   Task<bool> read_single_copies(Addresses nodes, Replies statuses, Time until);
   Task<Result<>> read_in_batches(std::string node, std::string address, pb::Request request,
                                  Time until);
@@ -80,6 +82,8 @@ class Removal {
   Network& network_;
   Registry registry_;
   std::set<std::string> of_other_release_;
+  std::string subject_;                       // The node that is being removed.
+  std::set<std::string> subject_is_dead_at_;  // Addresses at which its patience has run out.
 };
 
 }  // namespace tierswap

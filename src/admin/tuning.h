@@ -43,8 +43,8 @@ constexpr RetryPolicy kOvertakenChangeRetry{.delay = kAdminRetryDelay,
 // Before `pool drain` refuses for lack of room, it gives silent nodes this long to answer.
 constexpr RetryPolicy kDrainCheckRetry{.delay = kAdminRetryDelay, .timeout = 10s};
 
-// To `host rm` and `pool rm`, a node that does not answer for this long counts as down. A shorter
-// time would mistake a restart for death.
+// To `host rm` and `pool rm`, another node than the named one counts as down if it does not answer
+// for this long. A shorter time would mistake a restart for death.
 constexpr RetryPolicy kRemovalAnswerRetry{.delay = kAdminRetryDelay, .timeout = 2s};
 
 // How long `pool rm` waits for the hosts' next inventories, before it says that it cannot tell what

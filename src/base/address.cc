@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 
+#include <array>
 #include <charconv>
 
 namespace tierswap {
@@ -24,6 +25,16 @@ Result<Address> parse_address(const std::string& text) {
 bool is_ip(const std::string& host) {
   in6_addr ignored{};
   return ::inet_pton(host.contains(':') ? AF_INET6 : AF_INET, host.c_str(), &ignored) == 1;
+}
+
+std::string canonical_host(std::string host) {
+  for (char& letter : host) letter = static_cast<char>(std::tolower(static_cast<uint8_t>(letter)));
+  if (host.ends_with('.')) host.pop_back();
+  if (host == "localhost") return "127.0.0.1";
+  in6_addr address{};
+  if (::inet_pton(AF_INET6, host.c_str(), &address) != 1) return host;
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  return ::inet_ntop(AF_INET6, &address, text.data(), text.size());
 }
 
 bool may_collide(const std::string& one, const std::string& other) {

@@ -17,6 +17,9 @@ Result<Address> parse_address(const std::string& text);
 
 bool is_ip(const std::string& host);
 
+// One spelling for all those of a name or an IP address.
+std::string canonical_host(std::string host);
+
 // Whether listening on one may keep the other from being bound. A name may stand for any address.
 bool may_collide(const std::string& one, const std::string& other);
 

@@ -57,6 +57,26 @@ class Machines(unittest.TestCase):
         self.assertIn("with --machine", self.add("host").stderr)
         self.assertEqual(self.admin(), before)
 
+    def test_no_machine_gets_two_pool_nodes(self) -> None:
+        for pair in "127.0.0.2,127.0.0.2:7510", "pool.test,POOL.test.:7510", "fd00::2,[FD00:0::2]:7510", "localhost,127.0.0.1:7510":
+            self.assertIn("could then hold both copies", self.init(pool_nodes=pair).stderr)
+            self.assertFalse(self.folder.exists())
+        self.init()
+        before = self.admin()
+        self.assertIn("127.0.0.2:7410 and 127.0.0.2:7510 are one machine", self.add("pool", "--machine=127.0.0.2:7510").stderr)
+        self.assertEqual(self.admin(), before)
+        self.assertEqual(self.add("pool", "--machine=127.0.1.1").returncode, 0, "a host's machine will do")
+
+    def test_no_added_node_gets_a_trials_settings(self) -> None:
+        tierswap("init", "--dir", self.folder, "--etcd=127.0.0.1", "--hosts=127.0.1.1", "--nvm-read-us=0", "--nvm-write-us=0")
+        self.assertIn("so give --nvm", self.add("pool", "--machine=127.0.0.2").stderr)
+        for words in ["--machine=127.0.0.2", "--nvm=6TiB"], ["--machine=127.0.0.3"]:
+            config = tomllib.loads(Path(self.add("pool", *words).stdout.strip()).read_text())
+            self.assertEqual([config[key] for key in ("nvm", "nvm_read_us", "nvm_write_us", "nvm_direct")], ["6144GiB", 0, 0, True])
+        (self.folder / "config/host0/host.toml").write_text("[")
+        self.assertIn("host0/host.toml", self.add("host", "--machine=127.0.1.2").stderr)
+        self.assertEqual(len(self.admin()["hosts"]), 1)
+
     def test_an_added_node_keeps_its_files_where_the_first_ones_do(self) -> None:
         self.init(data="/srv/swap", runtime="/run/swap")
         for role, words, folders in [

@@ -40,6 +40,14 @@ Result<> check_machine(const std::string& machine) {
       fmt::format("'{}' is not a machine's name or IP address, with or without a port", machine));
 }
 
+bool is_same_machine(const std::string& one, const std::string& other) {
+  const auto host_of = [](const std::string& machine) {
+    return canonical_host(
+        parse_address(address_on(machine, kHostRole, 0)).value_or(Address{}).host);
+  };
+  return host_of(one) == host_of(other);
+}
+
 std::string address_on(const std::string& machine, const Role& role, int port_offset) {
   const Address address = parse_address(machine).value_or(Address{machine, role.default_port});
   const bool bare_v6 = address.host.contains(':') && !address.host.starts_with('[');

@@ -19,6 +19,9 @@ MachineFolders folders_of_cluster(const ClusterFolder& cluster, const Role& role
 
 Result<> check_machine(const std::string& machine);
 
+// Whether both, with or without ports, have the same name or IP address. It looks no name up.
+bool is_same_machine(const std::string& one, const std::string& other);
+
 // The machine's address, with its port (or else the role's default) plus `port_offset`.
 std::string address_on(const std::string& machine, const Role& role, int port_offset);
 

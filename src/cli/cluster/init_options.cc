@@ -102,6 +102,18 @@ void add_init_options(CLI::App& command, InitOptions& options) {
   add_folder_options(command, options.folders);
 }
 
+Result<> check_own_machine(const std::string& machine, std::span<const std::string> pool) {
+  for (const std::string& other : pool) {
+    if (other.empty() || !is_same_machine(machine, other)) continue;
+    return fail(Code::conflict,
+                fmt::format("{} and {} are one machine, which could then hold both copies of a "
+                            "page. Give each pool node its own. One node can use several drives "
+                            "through md or LVM",
+                            other, machine));
+  }
+  return {};
+}
+
 Result<> init_cluster(const InitOptions& options, const ClusterPlan& plan) {
   const ClusterFolder folder(options.directory);
   if (folder.holds_cluster()) {
@@ -114,6 +126,11 @@ Result<> init_cluster(const InitOptions& options, const ClusterPlan& plan) {
   Result<> valid = check_machines(options.machines.etcd, kEtcdRole);
   if (valid) valid = check_machines(options.machines.pool_nodes, kPoolRole);
   if (valid) valid = check_machines(options.machines.hosts, kHostRole);
+  if (options.needs_machine_for_each_pool_node) {
+    const std::span pool = options.machines.pool_nodes;
+    for (size_t node = 0; valid && node < pool.size(); ++node)
+      valid = check_own_machine(pool[node], pool.first(node));
+  }
   if (!valid) return valid;
   const std::string cluster = new_cluster_name("tierswap");
   ClusterDraft draft = ClusterDraft::create(folder, cluster);

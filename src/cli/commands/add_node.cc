@@ -18,22 +18,70 @@ struct Options {
   uint64_t dram = 0;
 };
 
+// That of the first such node whose config is in this folder. `not_found` if there is none.
+template <class Config>
+Result<Config> first_config(const ClusterFolder& folder, const Role& role, size_t count) {
+  for (uint32_t id = 0; id < count; ++id) {
+    const std::filesystem::path file = folder.config_file(role, id);
+    if (std::error_code error; !std::filesystem::exists(file, error) && !error) continue;
+    const Result<Config> config = read_config<Config>(file);
+    return config ? config : fail(Code::invalid, config.error().message);
+  }
+  return fail(Code::not_found, "there is none");
+}
+
+// For the first node of its kind, which uses its drive as those of the other kind do. Nothing
+// remembers the sizes that `init` was given, and a trial's would be far too small.
+template <class Other>
+Result<ClusterPlan> plan_like(const Result<Other>& other, const AdminConfig& admin,
+                              bool has_its_sizes, const char* size_options) {
+  if (!other && !failed_with(other, Code::not_found)) return fail(other);
+  const bool is_trial = is_local_cluster(admin.cluster);
+  if (!is_trial && !has_its_sizes) {
+    return fail(
+        Code::invalid,
+        fmt::format("this folder has no node of that kind to go by, so give {}", size_options));
+  }
+  if (other) {
+    return ClusterPlan{.nvm_read_latency = other->nvm_read_us * 1us,
+                       .nvm_write_latency = other->nvm_write_us * 1us,
+                       .nvm_direct = other->nvm_direct};
+  }
+  return is_trial
+             ? ClusterPlan()
+             : ClusterPlan{.nvm_read_latency = {}, .nvm_write_latency = {}, .nvm_direct = true};
+}
+
 // A new node is like the first of its kind, but for what the options say.
-HostConfig next_host(const ClusterFolder& folder, const AdminConfig& admin,
-                     const Options& options) {
-  auto host = read_config<HostConfig>(folder.config_file(kHostRole, 0)).value_or(host_config({}));
-  host.id = admin.hosts.size();
-  if (options.dram > 0) host.dram = options.dram;
-  if (options.machine.empty() && !host.sockets.empty())
-    host.sockets.replace_filename(fmt::format("host{}", host.id));
+Result<HostConfig> next_host(const ClusterFolder& folder, const AdminConfig& admin,
+                             const Options& options) {
+  auto host = first_config<HostConfig>(folder, kHostRole, admin.hosts.size());
+  if (failed_with(host, Code::not_found)) {
+    const Result<ClusterPlan> plan =
+        plan_like(first_config<PoolNodeConfig>(folder, kPoolRole, admin.pool_nodes.size()), admin,
+                  options.nvm > 0 && options.dram > 0, "--nvm and --dram");
+    if (!plan) return fail(plan);
+    host = host_config(*plan);
+  }
+  if (!host) return host;
+  host->id = admin.hosts.size();
+  if (options.dram > 0) host->dram = options.dram;
+  if (options.machine.empty() && !host->sockets.empty())
+    host->sockets.replace_filename(fmt::format("host{}", host->id));
   return host;
 }
 
-PoolNodeConfig next_pool_node(const ClusterFolder& folder, const AdminConfig& admin,
-                              const Options& /*options*/) {
-  auto node =
-      read_config<PoolNodeConfig>(folder.config_file(kPoolRole, 0)).value_or(pool_node_config({}));
-  node.id = admin.pool_nodes.size();
+Result<PoolNodeConfig> next_pool_node(const ClusterFolder& folder, const AdminConfig& admin,
+                                      const Options& options) {
+  auto node = first_config<PoolNodeConfig>(folder, kPoolRole, admin.pool_nodes.size());
+  if (failed_with(node, Code::not_found)) {
+    const Result<ClusterPlan> plan =
+        plan_like(first_config<HostConfig>(folder, kHostRole, admin.hosts.size()), admin,
+                  options.nvm > 0, "--nvm");
+    if (!plan) return fail(plan);
+    node = pool_node_config(*plan);
+  }
+  if (node) node->id = admin.pool_nodes.size();
   return node;
 }
 
@@ -82,10 +130,15 @@ Result<> add(const Role& role, auto next_node, const Options& options) {
   if (!locked) return fail(locked);
   const Result<AdminConfig> admin = folder.read_admin();
   if (!admin) return fail(admin);
-  auto node = next_node(folder, *admin, options);
+  auto next = next_node(folder, *admin, options);
+  if (!next) return fail(next);
+  auto& node = *next;
   if (options.nvm > 0) node.nvm = options.nvm;
   if (Result<> placed = place(node, role, folder, *admin, options); !placed) return placed;
   if (Result<> free = check_address_is_free(node, role, *admin); !free) return free;
+  if (role.name == kPoolRole.name && !options.machine.empty()) {
+    if (Result<> own = check_own_machine(node.address(), admin->pool_nodes); !own) return own;
+  }
   Result<ClusterDraft> draft = ClusterDraft::open(folder);
   if (!draft) return fail(draft);
   draft->add(node);

@@ -17,6 +17,7 @@ const Command kInit([](CLI::App& program) {
                   "tierswap init --dir ./cluster --etcd 10.0.0.1,10.0.0.2,10.0.0.3 \\\n"
                   "      --pool-nodes 10.0.0.1,10.0.0.2,10.0.0.3 --hosts 10.0.1.1,10.0.1.2");
   const auto options = std::make_shared<Options>();
+  options->needs_machine_for_each_pool_node = true;
   add_init_options(command, *options);
   add_plan_options(command, options->plan);
   on_run(command, [options] { return init_cluster(*options, options->plan); });

@@ -32,9 +32,13 @@ HealthReport MetricSet::report(std::string problem) {
   number("build_info", "Always 1. Its label is the release that the node runs.",
          {{"version", kRelease}}, 1);
   number("serving", "1 once the node has recovered and caught up.", {}, problem.empty());
+  return {std::move(problem), text()};
+}
+
+std::string MetricSet::text() const {
   std::vector<prometheus::MetricFamily> families;
   for (const auto& [name, family] : families_) families.push_back(family);
-  return {std::move(problem), prometheus::TextSerializer().Serialize(families)};
+  return prometheus::TextSerializer().Serialize(families);
 }
 
 prometheus::ClientMetric& MetricSet::add(const std::string& name, const char* help,

@@ -38,6 +38,7 @@ class MetricSet {
   // Adds the gauges "build_info" and "serving", which is 1 if `problem` is empty, and renders the
   // set.
   HealthReport report(std::string problem);
+  std::string text() const;  // Renders it without them.
 
  private:
   prometheus::ClientMetric& add(const std::string& name, const char* help,

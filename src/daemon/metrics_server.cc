@@ -34,6 +34,19 @@ Future<bool> succeeds(std::shared_ptr<Exchange> exchange, auto begin) {
   return ended.future();
 }
 
+// Linux drops a packet from elsewhere that claims a loopback address, or one of this machine's.
+bool is_from_this_machine(const tcp::socket& socket) {
+  namespace ip = boost::asio::ip;
+  error_code no_caller;
+  error_code no_own;
+  const ip::address caller = socket.remote_endpoint(no_caller).address();
+  const ip::address own = socket.local_endpoint(no_own).address();
+  if (no_caller || no_own) return false;
+  const bool is_mapped = caller.is_v6() && caller.to_v6().is_v4_mapped();
+  return caller == own || caller.is_loopback() ||
+         (is_mapped && ip::make_address_v4(ip::v4_mapped, caller.to_v6()).is_loopback());
+}
+
 http::response<http::string_body> respond(const std::string& path, HealthReport report) {
   http::response<http::string_body> response{http::status::ok, 11};
   if (path == "/metrics") {
@@ -88,6 +101,7 @@ class BeastMetricsServer final : public MetricsServer {
     if (!has_asked) co_return;
     ++answers_;
     HealthReport report = co_await reporter_();
+    if (is_from_this_machine(exchange->stream.socket())) report.metrics += report.private_metrics;
     exchange->response = respond(exchange->request.target(), std::move(report));
     co_await succeeds(exchange, [&](auto then) {
       http::async_write(exchange->stream, exchange->response, then);

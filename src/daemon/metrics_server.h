@@ -10,6 +10,8 @@ namespace tierswap {
 struct HealthReport {
   std::string problem;  // Why the node does not serve. Empty if it does.
   std::string metrics;  // In Prometheus's text format.
+  // More of them, which only a caller on this machine gets. The port asks for no key.
+  std::string private_metrics{};
 };
 
 class MetricsServer {

@@ -77,6 +77,8 @@ Settings settings_of(HostConfig& config) {
               "Whether to lock the daemon's memory, keep the OOM killer off it, and have that take "
               "guests last."},
              {"vm_metrics", &config.vm_metrics, "Whether the metrics include series for each VM."},
+             {"public_vm_metrics", &config.public_vm_metrics,
+              "Whether other machines get those series too. They name each VM, and need no key."},
          } +
          storage_settings(config);
 }

@@ -38,6 +38,9 @@ struct HostConfig : StorageConfig {
   bool has_pool = true;
   bool shield = true;
   bool vm_metrics = true;
+  // Off, since the port asks for no key. Turn it on for a Prometheus on another machine, once a
+  // firewall keeps all others away. See journal/bugs/3706.
+  bool public_vm_metrics = false;
 
   const std::filesystem::path& socket_folder() const { return sockets.empty() ? runtime : sockets; }
 };

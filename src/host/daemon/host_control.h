@@ -41,6 +41,7 @@ class HostControl {
   Task<Result<pb::Reply>> change(pb::Request request, std::optional<RequestTime> sent = {});
   // Unlike an operator's change, this needs no etcd.
   Task<Result<>> set_rate_at_start(pb::VmSpec vm, uint64_t swap_rate_bytes);
+  const HostConfig& config() const { return config_; }
   const GuestRecords& records() const { return records_; }
   RecentGuests& recent_guests() { return recent_guests_; }
   GuestPresets& presets() { return presets_; }

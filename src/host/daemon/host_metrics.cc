@@ -199,12 +199,16 @@ Task<HealthReport> health_report(HostControl& control, bool each_vm, MetricSet m
   if (!shard.serving()) co_return metrics.report("waiting for " + shard.waiting_for());
   add_shard(metrics, {}, shard);
   if (qemus) add_unpaged(metrics, *qemus, shard);
+  MetricSet of_vms;
   if (each_vm) {
     const std::map<uint64_t, Labels> domains = domains_of(shard, control.records());
     for (const pb::VmStatus& vm : shard.vms())
-      add_vm(metrics, with(domains.at(vm.spec().id()), {"vm", vm.spec().name()}), vm);
+      add_vm(of_vms, with(domains.at(vm.spec().id()), {"vm", vm.spec().name()}), vm);
   }
-  co_return metrics.report(shard.disk_fault().empty() ? "" : "its disk " + shard.disk_fault());
+  HealthReport report =
+      metrics.report(shard.disk_fault().empty() ? "" : "its disk " + shard.disk_fault());
+  (control.config().public_vm_metrics ? report.metrics : report.private_metrics) += of_vms.text();
+  co_return report;
 }
 
 }  // namespace tierswap

@@ -7,7 +7,8 @@
 namespace tierswap {
 
 // With `each_vm`, the metrics include at most 14 series for each VM. They carry its name, which
-// changes at a migration, and its domain's name and the start of its UUID, which do not.
+// changes at a migration, and its domain's name and the start of its UUID, which do not. They are
+// private unless the config says `public_vm_metrics`.
 Task<HealthReport> health_report(HostControl& control, bool each_vm, MetricSet metrics);
 
 }  // namespace tierswap

@@ -19,7 +19,7 @@ inline constexpr uint32_t kProtocolVersion = 9;
 inline constexpr uint32_t kOldestProtocolVersion = 6;
 
 // Records in etcd. Each one carries the version that wrote it, and the oldest that may read it.
-inline constexpr uint32_t kRegistryVersion = 4;
+inline constexpr uint32_t kRegistryVersion = 5;
 inline constexpr uint32_t kOldestRegistryReader = 4;
 
 // Ends the error of every call to a node that runs, but shares no protocol with its caller.

@@ -36,7 +36,7 @@ bool Memory::is_present(PageNo page) const {
   return frame.present && !(hides_protected_pages_ && frame.is_protected);
 }
 
-std::vector<PageRange> Memory::present() const {
+std::vector<PageRange> Memory::present() {
   std::vector<PageRange> runs;
   for (PageNo page = 0; page < pages(); ++page) {
     if (!is_present(page)) continue;

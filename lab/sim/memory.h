@@ -22,7 +22,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
 
   uint32_t pages() const override { return frames_.size(); }
   void observe(Observer* observer) override;
-  std::vector<PageRange> present() const override;
+  std::vector<PageRange> present() override;
   bool is_present(PageNo page) const override;
   bool is_bulk(const Fault& fault) override { return fault.thread == kCopier; }
   Task<PageRange> next_free() override;

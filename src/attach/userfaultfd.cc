@@ -57,7 +57,7 @@ Result<Userfaultfd> Userfaultfd::create(Region region, bool kernel_faults) {
   if (!fd) return fail(fd);
   Userfaultfd made(std::move(*fd), region);
   uffdio_api api{.api = UFFD_API, .features = kFeatures};
-  if (::ioctl(made.fd(), UFFDIO_API, &api) != 0 || !made.set_registered({0, region.pages}, true)) {
+  if (::ioctl(made.fd(), UFFDIO_API, &api) != 0 || !made.register_for({0, region.pages}, 0)) {
     return fail_errno(
         "userfaultfd cannot protect shared memory; the kernel needs CONFIG_PTE_MARKER_UFFD_WP");
   }
@@ -101,27 +101,27 @@ int Userfaultfd::change(unsigned long command, void* request) const {
   return -1;
 }
 
-Result<> Userfaultfd::copy(PageNo first, ByteView contents, bool is_protected) const {
+Result<> Userfaultfd::copy(PageNo first, ByteView contents, bool is_protected,
+                           const MakeHole& make_hole) const {
   uffdio_copy request{.dst = range_of({first, 1}).start,
                       .src = reinterpret_cast<uint64_t>(contents.data()),
                       .len = contents.size(),
                       .mode = is_protected ? UFFDIO_COPY_MODE_WP : 0};
   // EAGAIN means that only a part was copied, or that the guest was changing its mappings.
   while (change(UFFDIO_COPY, &request) != 0) {
+    const auto next = static_cast<PageNo>((request.dst - region_.address) / kPageSize);
     // One call cannot cross from one mapping into the next, and any madvise() may split a mapping.
     if (errno == ENOENT && request.len > kPageSize) {
       const ByteView rest = contents.substr(contents.size() - request.len);
-      const auto next = static_cast<PageNo>((request.dst - region_.address) / kPageSize);
       const auto half = static_cast<uint32_t>(rest.size() / kPageSize / 2);
-      const Result<> copied = copy(next, rest.substr(0, half * kPageSize), is_protected);
-      return copied ? copy(next + half, rest.substr(half * kPageSize), is_protected) : copied;
+      const Result<> copied = copy(next, rest.substr(0, half * kPageSize), is_protected, make_hole);
+      return copied ? copy(next + half, rest.substr(half * kPageSize), is_protected, make_hole)
+                    : copied;
     }
     if (errno == ESRCH || errno == ENOENT) return {};  // The guest or its mapping has gone.
-    if (errno == EEXIST) {
-      return fail(Code::corrupt,
-                  fmt::format("page {} was filled behind the pager's back; nothing but the guest's "
-                              "own mapping may touch its memory",
-                              (request.dst - region_.address) / kPageSize));
+    if (errno == EEXIST && make_hole) {
+      if (Result<> emptied = make_hole(next); !emptied) return emptied;
+      continue;
     }
     if (errno == ENOMEM) return fail(Code::no_space, "the kernel has no memory for a page");
     if (errno != EAGAIN) return fail_errno("cannot install a page in the guest");
@@ -140,10 +140,24 @@ bool Userfaultfd::set_protected(PageRange pages, bool on) const {
   return change(UFFDIO_WRITEPROTECT, &request) == 0;
 }
 
+Result<> Userfaultfd::map_present(PageRange pages) const {
+  uffdio_continue request{.range = range_of(pages)};
+  if (change(UFFDIO_CONTINUE, &request) == 0 || request.mapped > 0) return {};
+  if (errno == ENOENT && pages.count > 1) return map_present({pages.first, 1});  // As in copy().
+  return fail(errno == EIO ? Code::lost : Code::conflict);
+}
+
 bool Userfaultfd::set_registered(PageRange pages, bool on) const {
-  uffdio_register request{.range = range_of(pages),
-                          .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
-  return (on ? change(UFFDIO_REGISTER, &request) : change(UFFDIO_UNREGISTER, &request.range)) == 0;
+  uffdio_range range = range_of(pages);
+  return on ? register_for(pages, UFFDIO_REGISTER_MODE_MINOR)
+            : change(UFFDIO_UNREGISTER, &range) == 0;
+}
+
+bool Userfaultfd::register_for(PageRange pages, uint64_t more_modes) const {
+  uffdio_register request{
+      .range = range_of(pages),
+      .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP | more_modes};
+  return change(UFFDIO_REGISTER, &request) == 0;
 }
 
 void Userfaultfd::wake(PageRange pages) const {

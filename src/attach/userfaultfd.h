@@ -5,6 +5,7 @@
 #include <linux/userfaultfd.h>
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -43,12 +44,22 @@ class Userfaultfd {
   // Empty for any other kind of event, and for a fault outside the region.
   std::optional<PageNo> faulted_page(const uffd_msg& event) const;
 
+  // Empties a page that is in the way of a copy, or says why the copy must fail.
+  using MakeHole = std::function<Result<>(PageNo)>;
+
   // As in GuestMemory.
-  Result<> copy(PageNo first, ByteView contents, bool is_protected = false) const;
+  Result<> copy(PageNo first, ByteView contents, bool is_protected = false,
+                const MakeHole& make_hole = {}) const;
   bool set_protected(PageRange pages, bool on) const;
   void wake(PageRange pages) const;
 
+  // Maps the first of these pages of the file and as many more as it can, writable, and wakes them.
+  // It fails with `lost` at a hardware memory error.
+  Result<> map_present(PageRange pages) const;
+
   // While pages are not registered, a touch fills a hole with zeros, and none can be protected.
+  // This also registers them for minor faults, which a daemon up to 0.4.0 cannot serve. So it is
+  // left to the daemon, and create() does without.
   bool set_registered(PageRange pages, bool on) const;
 
   // Linux lets a userfaultfd change whatever is registered at its addresses, even with another one.
@@ -61,6 +72,7 @@ class Userfaultfd {
     std::atomic<bool> is_shut = false;
   };
 
+  bool register_for(PageRange pages, uint64_t more_modes) const;
   int change(unsigned long command, void* request) const;
   Userfaultfd(Fd fd, Region region) : fd_(std::move(fd)), region_(region) {}
   uffdio_range range_of(PageRange pages) const;

@@ -69,8 +69,13 @@ class GuestMemory {
   virtual Task<PageRange> next_free() = 0;
   virtual void finish_free() = 0;
 
-  virtual std::vector<PageRange> present() const = 0;
+  // For a new pager, before any other change: the pages that it takes over.
+  virtual std::vector<PageRange> present() = 0;
   virtual bool is_present(PageNo page) const = 0;
+  // A stranger's read can put pages of zeros into holes. The guest never sees those, but they take
+  // up memory until they are dropped. The first call is cheap, and the second is slow.
+  virtual bool takes_more_than(uint32_t /*frames*/) const { return false; }
+  virtual void drop_strays() {}
 
   // For the observer: it will install these holes within microseconds, and without sleeping. A part
   // of their wake-up is then done now.
@@ -126,8 +131,8 @@ class GuestMemory {
   // these calls are only hints: the guest may unmap late or never, and where its page table cannot
   // be read nothing is touched.
   virtual std::vector<bool> touched(PageRange pages) const = 0;
-  // For the loop. A present page keeps its contents, and the kernel maps it again at the next
-  // touch, without the pager.
+  // For the loop. A present page keeps its contents, and is mapped again at the next touch. The
+  // observer hears of that only if the page is protected, and then as of a store.
   virtual void unmap(PageRange pages) = 0;
   virtual bool has_accessed_bits() const = 0;  // It never changes.
   // Clears those bits, and leaves the pages mapped. False if it could not.

@@ -18,9 +18,10 @@ Fd make_eventfd() {
 
 }  // namespace
 
-FaultThread::FaultThread(const Userfaultfd& faults, CoreHandoff handoff,
+FaultThread::FaultThread(const Userfaultfd& faults, Remapper& remapper, CoreHandoff handoff,
                          GuestMemory::Observer& observer, OnError on_error)
     : faults_(faults),
+      remapper_(remapper),
       handoff_(std::move(handoff)),
       observer_(observer),
       closing_(make_eventfd()),
@@ -76,24 +77,44 @@ Result<> FaultThread::serve() {
   const Result<std::span<uffd_msg>> read = faults_.read(buffer);
   if (!read) return fail(read);
   const std::span events = *read;
-  if (events.empty()) return {};
   std::array<Fault, tuning::kMaxFaultsAtOnce> faults;
-  for (size_t i = 0; i < events.size(); ++i) {
-    const std::optional<PageNo> page = faults_.faulted_page(events[i]);
+  size_t count = 0;
+  for (const uffd_msg& event : events) {
+    const std::optional<PageNo> page = faults_.faulted_page(event);
     if (!page) {
       return fail(Code::invalid, "the guest's userfaultfd reports more than its memory's faults");
     }
-    const uint64_t flags = events[i].arg.pagefault.flags;
-    const bool writes = (flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0;
-    faults[i] = {*page, writes ? Fault::Kind::write_hole : Fault::Kind::read_hole};
-    if ((flags & UFFD_PAGEFAULT_FLAG_WP) != 0) faults[i].kind = Fault::Kind::write_protected;
-    faults[i].thread = static_cast<pid_t>(events[i].arg.pagefault.feat.ptid);
+    if (const std::optional<Fault> fault = fault_for_pager(event, *page)) faults[count++] = *fault;
   }
-  const auto thread = static_cast<pid_t>(events[0].arg.pagefault.feat.ptid);
-  observer_.on_faults(std::span(faults).first(events.size()),
-                      [&] { handoff_.begin(thread, faults[0].page); });
+  if (count == 0) return {};
+  observer_.on_faults(std::span(faults).first(count),
+                      [&] { handoff_.begin(faults[0].thread, faults[0].page); });
   handoff_.end();
   return {};
+}
+
+// Empty for a minor fault that has been served here. To the pager, a stray is a hole, and any touch
+// of an unmapped, protected page is a store.
+std::optional<Fault> FaultThread::fault_for_pager(const uffd_msg& event, PageNo page) {
+  const uint64_t flags = event.arg.pagefault.flags;
+  const auto thread = static_cast<pid_t>(event.arg.pagefault.feat.ptid);
+  bool is_protected = (flags & UFFD_PAGEFAULT_FLAG_WP) != 0;
+  if ((flags & UFFD_PAGEFAULT_FLAG_MINOR) != 0) {
+    const Remapper::Outcome outcome = remapper_.map(page, [&] {
+      handoff_.begin(thread, page);
+      if (const CoreHandoff::Binding binding({page, 1}); binding) faults_.wake({page, 1});
+    });
+    if (outcome == Remapper::Outcome::woken) {
+      handoff_.end();
+      return std::nullopt;
+    }
+    is_protected = outcome == Remapper::Outcome::is_protected;
+  }
+  const bool writes = (flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0;
+  const Fault::Kind of_hole = writes ? Fault::Kind::write_hole : Fault::Kind::read_hole;
+  return Fault{.page = page,
+               .kind = is_protected ? Fault::Kind::write_protected : of_hole,
+               .thread = thread};
 }
 
 }  // namespace tierswap

@@ -11,6 +11,7 @@
 
 #include "attach/userfaultfd.h"
 #include "host/pager/core_handoff.h"
+#include "host/pager/remapper.h"
 #include "io/guest_memory.h"
 
 namespace tierswap {
@@ -21,8 +22,8 @@ class FaultThread {
   using OnError = std::function<void(const Error&)>;
 
   // Throws std::system_error at a limit on threads or on open files.
-  FaultThread(const Userfaultfd& faults, CoreHandoff handoff, GuestMemory::Observer& observer,
-              OnError on_error);
+  FaultThread(const Userfaultfd& faults, Remapper& remapper, CoreHandoff handoff,
+              GuestMemory::Observer& observer, OnError on_error);
   ~FaultThread();  // Waits for the thread to end.
 
   // Tells the thread to end, and returns whether it has.
@@ -34,8 +35,10 @@ class FaultThread {
   Result<> run(const std::stop_token& closed);
   void await(Waits& waits);
   Result<> serve();
+  std::optional<Fault> fault_for_pager(const uffd_msg& event, PageNo page);
 
   const Userfaultfd& faults_;
+  Remapper& remapper_;
   CoreHandoff handoff_;
   GuestMemory::Observer& observer_;
   Duration last_wait_ = Duration::max();

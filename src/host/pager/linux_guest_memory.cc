@@ -11,13 +11,13 @@
 #include <random>
 #include <thread>
 
+#include "host/pager/page_words.h"
 #include "host/pager/tuning.h"
 
 namespace tierswap {
 namespace {
 
 off_t offset_of(PageNo page) { return static_cast<off_t>(page * kPageSize); }
-uint64_t bit_of(PageNo page) { return uint64_t{1} << page % 64; }
 
 // The pages that would share a huge page with this one. They may reach beyond the memory.
 PageRange range_around(PageNo page) { return {page - page % kPagesPerHugePage, kPagesPerHugePage}; }
@@ -28,14 +28,9 @@ void for_each_part(PageRange pages, auto visit) {
     visit(PageRange{first, std::min(range_around(first).end(), pages.end()) - first});
 }
 
-// Calls `visit` with the first page of each word of flags that the pages have, and with their bits
-// in it.
-void for_each_word(PageRange pages, auto visit) {
-  for (PageNo page = pages.first; page < pages.end();) {
-    const uint32_t count = std::min(64 - page % 64, pages.end() - page);
-    visit(page - page % 64, UINT64_MAX >> (64 - count) << page % 64);
-    page += count;
-  }
+void punch_hole(const Fd& file, PageRange pages) {
+  ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_of(pages.first),
+              offset_of(pages.count));
 }
 
 pid_t process_of(const LinuxGuestMemory::Link& link) {
@@ -71,6 +66,13 @@ std::unexpected<Error> damaged_notes() {
   return fail(Code::lost,
               "the guest's notes of its swapped-out pages have a hardware memory error, or their "
               "file was cut short");
+}
+
+std::unexpected<Error> filled_by_stranger(PageNo page) {
+  return fail(Code::corrupt,
+              fmt::format("page {} was filled behind the pager's back, and the guest "
+                          "has seen that instead of its own",
+                          page));
 }
 
 Result<GuardedMapping> map_notes(const Fd& file, uint64_t bytes) {
@@ -132,6 +134,12 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
   if (const Result<> safe = PinSearch::of_this_process().check_can_evict();
       !safe && !memory->has_attached_before_)
     return fail(safe);
+  // A running guest that has mapped something else over a part must not wait for ever.
+  if (!memory->faults_.set_registered({0, pages}, true) &&
+      (errno == ENOMEM || !memory->has_attached_before_)) {
+    return fail(Code::unreachable,
+                fail_errno("its memory cannot be registered for minor faults").error().message);
+  }
   if (limits.entitlement == 0) limits.entitlement = request.hello.resident_limit;
   if (!ResidentLimits::is_weight(limits.weight)) limits.weight = 0;
   memory->set_limits(limits);
@@ -258,7 +266,7 @@ void LinuxGuestMemory::observe(Observer* observer) {
   fault_thread_.reset();
   if (observer == nullptr || stopped_) return;
   try {
-    fault_thread_.emplace(faults_, CoreHandoff(process_, state().pinned), *observer,
+    fault_thread_.emplace(faults_, remapper_, CoreHandoff(process_, state().pinned), *observer,
                           [this](const Error& reason) { tell_guest_to_stop(reason); });
   } catch (const std::system_error& error) {
     make_wait(fmt::format("the daemon is at its limit on threads or open files: {}", error.what()));
@@ -307,23 +315,63 @@ void LinuxGuestMemory::finish_free() {
   if (check_notes()) attach::send_notice(link_.socket, attach::Notice{attach::Notice::Kind::freed});
 }
 
-std::vector<PageRange> LinuxGuestMemory::present() const {
-  if (auto runs = present_by_flags()) return std::move(*runs);
-  // A search may miss a page that the kernel is moving, so each flagged hole is looked up again.
-  std::vector<PageRange> runs;
-  const auto add_flagged_below = [&](PageNo end) {
-    for (PageNo page = runs.empty() ? 0 : runs.back().end(); page < end; ++page) {
-      if ((word(&Flags::may_be_present, page) & bit_of(page)) == 0) continue;
-      is_present(page) ? runs.push_back({page, 1}) : set_may_be_present({page, 1}, false);
-    }
-  };
+std::vector<PageRange> LinuxGuestMemory::present() {
+  std::optional<std::vector<PageRange>> runs = present_by_flags();
+  if (!runs) runs = present_by_search();
+  for (const PageRange run : *runs) remapper_.after_installing(run);
+  return std::move(*runs);
+}
+
+// Where there are strays, one may also lie in a saved page that the last pager had flagged, but not
+// filled.
+std::vector<PageRange> LinuxGuestMemory::present_by_search() {
+  std::vector<bool> is_found(pages());
+  bool has_strays = false;
   for (const PageRange run : search_present(memory_)) {
-    add_flagged_below(run.first);
-    runs.push_back(run);
+    for (PageNo page = run.first; page < run.end(); ++page) {
+      is_found[page] = true;
+      has_strays |= !may_be_present(page);
+    }
   }
-  add_flagged_below(pages());
-  for (const PageRange run : runs) set_may_be_present(run, true);
+  std::vector<PageRange> runs;
+  for (PageNo page = 0; page < pages(); ++page) {
+    const bool is_flagged = may_be_present(page);
+    // A search may miss a page that the kernel is moving, so each flagged hole is looked up again.
+    bool is_own = is_found[page] || (is_flagged && is_present(page));
+    if (is_own && has_strays && (!is_flagged || is_saved(page))) is_own = !judge_stray(page);
+    if (is_own != is_flagged) set_may_be_present({page, 1}, is_own);
+    if (!is_own) continue;
+    if (runs.empty() || runs.back().end() != page) runs.push_back({page, 0});
+    ++runs.back().count;
+  }
   return runs;
+}
+
+// True if the page is a stray that the guest has never seen. Under a daemon up to 0.4.0 it may have
+// seen one, and its memory is wrong if that stood for a saved page.
+bool LinuxGuestMemory::judge_stray(PageNo page) {
+  if (!use_.is_mapped(page) && read({page, 1}) == Bytes(kPageSize, '\0')) return true;
+  if (is_saved(page) && !may_be_present(page)) tell_guest_to_stop(filled_by_stranger(page).error());
+  return false;
+}
+
+bool LinuxGuestMemory::takes_more_than(uint32_t frames) const {
+  return count_pages(memory_) > frames;
+}
+
+// A fill sets its flags and then looks whether this is under way, so one of the two sees the other.
+void LinuxGuestMemory::drop_strays() {
+  is_dropping_strays_ = true;
+  for (const PageRange run : search_present(memory_)) {
+    for_each_part(run, [this](PageRange part) {
+      const std::scoped_lock lock(punching_);
+      for (PageNo first = part.first, end = first; first < part.end(); first = ++end) {
+        while (end < part.end() && !may_be_present(end)) ++end;
+        if (end > first && check_notes()) punch_hole(memory_, {first, end - first});
+      }
+    });
+  }
+  is_dropping_strays_ = false;
 }
 
 // Every present page has its flag, and so may a hole that the last pager was filling or making when
@@ -334,19 +382,19 @@ std::optional<std::vector<PageRange>> LinuxGuestMemory::present_by_flags() const
   uint64_t count = 0;
   for (PageNo first = 0; first < pages(); first += 64) {
     uint64_t bits = word(&Flags::may_be_present, first);
-    if (pages() - first < 64) bits &= bit_of(pages()) - 1;
+    if (pages() - first < 64) bits &= bit_of_page(pages()) - 1;
     for (uint64_t saved = bits & word(&Flags::saved, first); saved != 0; saved &= saved - 1) {
       const PageNo page = first + std::countr_zero(saved);
       if (is_present(page)) continue;
       set_may_be_present({page, 1}, false);
-      bits ^= bit_of(page);
+      bits ^= bit_of_page(page);
     }
     count += std::popcount(bits);
     while (bits != 0) {
       const int start = std::countr_zero(bits);
       if (runs.empty() || runs.back().end() != first + start) runs.push_back({first + start, 0});
       runs.back().count += std::countr_one(bits >> start);
-      bits &= bits + bit_of(start);  // The carry clears the lowest run.
+      bits &= bits + bit_of_page(start);  // The carry clears the lowest run.
     }
   }
   if (std::cmp_not_equal(count_pages(memory_), count)) return std::nullopt;
@@ -358,13 +406,32 @@ Result<> LinuxGuestMemory::fill(PageNo first, ByteView contents, bool is_protect
   set_may_be_present(pages, true);
   // A punch that is under way may rely on the last hole of a range.
   for_each_part(pages, [this](PageRange part) {
-    if (may_be_whole(range_around(part.first))) const std::scoped_lock wait(punching_);
+    if (is_dropping_strays_ || may_be_whole(range_around(part.first)))
+      const std::scoped_lock wait(punching_);
   });
   if (Result<> whole = check_notes(); !whole) return whole;
+  is_protected ? remapper_.before_protecting(pages) : remapper_.before_unprotecting(pages);
   announce(pages);
   // A loan may be more than those nodes have, and Linux kills a process for a strict policy.
   const ThreadPolicy confined(ThreadPolicy::Kind::prefer_any, cpuset_.confining_nodes());
-  return faults_.copy(first, contents, is_protected);
+  std::pair<PageNo, int> last_stray{first, 0};
+  Result<> copied = faults_.copy(first, contents, is_protected, [this, &last_stray](PageNo page) {
+    if (last_stray.first != page) last_stray = {page, 0};
+    return make_way(page, last_stray.second++);
+  });
+  if (copied) remapper_.after_installing(pages);
+  return copied;
+}
+
+// After `no_space` the guest attaches again, and the next pager must find that page unflagged.
+Result<> LinuxGuestMemory::make_way(PageNo stray, int tries) {
+  if (use_.is_mapped(stray)) return filled_by_stranger(stray);
+  const std::scoped_lock lock(punching_);
+  punch_hole(memory_, {stray, 1});
+  if (tries < tuning::kMaxPunchesOfAStray) return {};
+  set_may_be_present({stray, 1}, false);
+  return fail(Code::no_space,
+              fmt::format("another process maps its memory, and holds page {}", stray));
 }
 
 void LinuxGuestMemory::announce(PageRange pages) {
@@ -378,7 +445,9 @@ bool LinuxGuestMemory::protect(PageRange pages) {
   for_each_part(pages, [&](PageRange part) {
     are_small &= seems_small_[part.first / kPagesPerHugePage] || while_split(part.first, [] {});
   });
-  return are_small && faults_.set_protected(pages, true);
+  if (!are_small) return false;
+  remapper_.before_protecting(pages);
+  return faults_.set_protected(pages, true);
 }
 
 // A page also seems pinned if khugepaged has collapsed its range. The next protect() splits that.
@@ -390,6 +459,7 @@ std::vector<PageNo> LinuxGuestMemory::pinned(std::span<const PageNo> pages) {
 
 // If that fails, a store faults again, and so has it tried again.
 void LinuxGuestMemory::unprotect(PageRange pages) {
+  remapper_.before_unprotecting(pages);
   if (!faults_.set_protected(pages, false)) faults_.wake(pages);
 }
 
@@ -410,8 +480,8 @@ Bytes LinuxGuestMemory::read(PageRange pages) const {
   return bytes;
 }
 
-// If a punch cannot split a huge page, it zeroes that part and reports success. The guest would
-// then read zeros without a fault.
+// If a punch cannot split a huge page, it zeroes that part and reports success. That would free no
+// memory, and leave a stray that no install can replace.
 std::vector<PageNo> LinuxGuestMemory::discard(PageRange pages) {
   std::vector<PageNo> staying;
   if (!check_notes()) {
@@ -433,12 +503,8 @@ std::vector<PageNo> LinuxGuestMemory::discard(PageRange pages) {
 }
 
 void LinuxGuestMemory::punch(PageRange pages) {
-  ::fallocate(memory_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_of(pages.first),
-              offset_of(pages.count));
-  if (may_be_whole(range_around(pages.first)) && is_present(pages.first)) {
-    tell_guest_to_stop(
-        {Code::corrupt, fmt::format("the kernel did not discard page {}", pages.first)});
-  }
+  remapper_.before_discarding(pages);
+  punch_hole(memory_, pages);
   set_may_be_present(pages, false);
 }
 
@@ -489,6 +555,10 @@ std::atomic_ref<uint64_t> LinuxGuestMemory::word(uint64_t Flags::* flag, PageNo 
   return std::atomic_ref(state_.as<Flags>(kPageSize)[page / 64].*flag);
 }
 
+bool LinuxGuestMemory::may_be_present(PageNo page) const {
+  return (word(&Flags::may_be_present, page) & bit_of_page(page)) != 0;
+}
+
 void LinuxGuestMemory::set_may_be_present(PageRange pages, bool value) const {
   for_each_word(pages, [&](PageNo first, uint64_t bits) {
     const std::atomic_ref flags = word(&Flags::may_be_present, first);
@@ -497,14 +567,14 @@ void LinuxGuestMemory::set_may_be_present(PageRange pages, bool value) const {
 }
 
 bool LinuxGuestMemory::is_saved(PageNo page) const {
-  return (word(&Flags::saved, page) & bit_of(page)) != 0;
+  return (word(&Flags::saved, page) & bit_of_page(page)) != 0;
 }
 
 void LinuxGuestMemory::set_saved(PageNo page, bool saved) {
   if (is_saved(page) == saved) return;
   if (has_file_of_versions_)
     state().version_sum.expect_change(page, noted_version(page), saved_flags());
-  word(&Flags::saved, page) ^= bit_of(page);
+  word(&Flags::saved, page) ^= bit_of_page(page);
 }
 
 void LinuxGuestMemory::clear_saved(PageRange pages) {

@@ -26,6 +26,7 @@
 #include "host/pager/pager.h"
 #include "host/pager/pin_finder.h"
 #include "host/pager/reaped_ram.h"
+#include "host/pager/remapper.h"
 #include "host/pager/version_sum.h"
 #include "io/guest_memory.h"
 #include "io/linux/watch.h"
@@ -58,8 +59,10 @@ class LinuxGuestMemory final : public GuestMemory {
   bool is_bulk(const Fault& fault) override { return bulk_faults_.includes(fault); }
   Task<PageRange> next_free() override;
   void finish_free() override;
-  std::vector<PageRange> present() const override;
+  std::vector<PageRange> present() override;
   bool is_present(PageNo page) const override { return holder_.is_present(page); }
+  bool takes_more_than(uint32_t frames) const override;
+  void drop_strays() override;
   void announce(PageRange pages) override;
   Result<> install(PageNo first, ByteView contents) override {
     return fill(first, contents, false);
@@ -141,11 +144,15 @@ class LinuxGuestMemory final : public GuestMemory {
   uint64_t sum_of_versions(const std::function<Version(PageNo)>& version_of) const;
   Result<> check_notes();
   Result<> fill(PageNo first, ByteView contents, bool is_protected);
+  bool may_be_present(PageNo page) const;
   void set_may_be_present(PageRange pages, bool value) const;
   bool may_be_whole(PageRange range) const;
   bool while_split(PageNo present, const std::function<void()>& action);
   void punch(PageRange pages);
   void zero(PageNo page);
+  Result<> make_way(PageNo stray, int tries);
+  bool judge_stray(PageNo page);
+  std::vector<PageRange> present_by_search();
   std::optional<std::vector<PageRange>> present_by_flags() const;
   void log_wait(const std::string& reason) const;
   // Hangs up, so that the guest attaches again. stop() does only this for `no_space`.
@@ -168,6 +175,8 @@ class LinuxGuestMemory final : public GuestMemory {
   PageHolder holder_{memory_};
   // Held from finding that a range is in small pages until a hole in it keeps it so.
   std::mutex punching_;
+  std::atomic<bool> is_dropping_strays_ = false;
+  Remapper remapper_{faults_};
   PinFinder pins_{memory_, punching_};
   // For each range: it was small when last checked, and this pager has not collapsed it since.
   ZeroedArray<std::atomic<bool>> seems_small_;

@@ -36,6 +36,8 @@ class PageUse {
   bool can_read_page_table() const { return bool(files_.page_table); }
   bool has_accessed_bits() const { return files_.idle_bitmap && files_.frame_flags; }
 
+  bool is_mapped(PageNo page) const { return !mapped_pages({page, 1}).empty(); }
+
   // These two implement GuestMemory's.
   std::vector<bool> touched(PageRange pages) const;
   bool mark_idle(PageRange pages, const std::vector<bool>& which);

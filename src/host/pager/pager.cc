@@ -104,6 +104,7 @@ class Pager::Parts {
     tasks_.spawn(rank_adopted(std::move(present)));
     collector_.check_all();
     tasks_.spawn(claim_pages());
+    tasks_.spawn(drop_strays_loop());
     limit_keeper_.emplace(backend_, memory_, frames_, evictor_, direct_, limits_, finder_,
                           [this] { on_frames_changed(); });
     absent_.reset();
@@ -122,6 +123,14 @@ class Pager::Parts {
       }
       memory_.finish_free();
       loop_.expect_requests();  // A balloon frees one page at a time.
+    }
+  }
+
+  Task<> drop_strays_loop() {
+    for (;;) {
+      co_await loop_.sleep(tuning::kStrayCheckInterval);
+      if (memory_.takes_more_than(frames_.held()))
+        co_await workers_.offload([this] { memory_.drop_strays(); });
     }
   }
 

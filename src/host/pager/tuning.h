@@ -43,6 +43,14 @@ constexpr uint32_t kRankedPagesPerTurn = 512;
 
 // The faults that are taken from the kernel, and served, together.
 constexpr size_t kMaxFaultsAtOnce = 8;
+// A sweep over unmapped pages has one more mapped ahead of it for so many that it has passed. An
+// eviction waits for that call, which this bound keeps to about 20 µs.
+constexpr uint32_t kSweptPagesPerPageMappedAhead = 2;
+constexpr uint32_t kMaxPagesMappedAtOnce = 128;
+// A stray in a huge page outlasts a punch while anything else refers to that page.
+constexpr int kMaxPunchesOfAStray = 64;
+// How often the RAM's file is checked for holding more pages than the guest has frames.
+constexpr Duration kStrayCheckInterval = 500ms;
 // So many such batches can wait for their reads at once, which is enough to keep the thread busy.
 constexpr size_t kMaxOverlappedFaults = 8;
 // Moving costs as much as a fault, so the thread does not follow guest threads that take turns. The

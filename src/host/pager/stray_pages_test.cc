@@ -1,0 +1,124 @@
+// A stranger's read through a second mapping puts pages of zeros into the holes of a guest's RAM.
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include "host/pager/raw_guest_test.h"
+
+namespace tierswap {
+namespace {
+
+class StrayPages : public MemoryEndpointTest {
+ protected:
+  void SetUp() override {
+    MemoryEndpointTest::SetUp();
+    if (IsSkipped()) return;
+    raw_.emplace(kPages);
+    lock_ = Fd(::open(attach::lock_path(socket_).c_str(), O_RDWR | O_CLOEXEC));
+    ASSERT_TRUE(attach::take_lock(lock_));
+    ASSERT_TRUE(raw_->attach(socket_));
+    for (PageNo page = 0; page < kPages; ++page) raw_->byte(page) = mark_of(page);
+  }
+
+  static char mark_of(PageNo page) { return static_cast<char>(1 + page % 100); }
+
+  void scan() const {
+    const Mapping view = Mapping::of(raw_->memory, kPages * kPageSize).value();
+    ASSERT_EQ(::madvise(view.as<char>(), kPages * kPageSize, MADV_POPULATE_READ), 0);
+  }
+  void unmap() const {
+    ASSERT_EQ(::madvise(raw_->mapping.as<char>(), kPages * kPageSize, MADV_DONTNEED), 0);
+  }
+  PageNo first_hole() const { return ::lseek(raw_->memory.get(), 0, SEEK_HOLE) / kPageSize; }
+  void expect_every_mark() const {
+    for (PageNo page = 0; page < kPages; ++page)
+      ASSERT_EQ(char{raw_->byte(page)}, mark_of(page)) << "page " << page;
+  }
+
+  std::optional<RawGuest> raw_;
+  Fd lock_;
+};
+
+TEST_F(StrayPages, NeverReachTheGuest) {
+  scan();
+  expect_every_mark();
+}
+
+TEST_F(StrayPages, AreNotTakenOverByTheNextDaemon) {
+  stop_daemon();
+  unmap();
+  scan();
+  start_daemon();
+  ASSERT_TRUE(raw_->attach(socket_));
+  expect_every_mark();
+}
+
+// The last daemon died between flagging a page and installing it.
+TEST_F(StrayPages, NorIfTheyAreFlaggedAsPresent) {
+  stop_daemon();
+  const PageNo saved = first_hole();
+  ASSERT_LT(saved, 64);
+  Mapping::of(raw_->pager_state, 2 * kPageSize).value().as<uint64_t>(kPageSize)[1] |= 1UL << saved;
+  scan();
+  start_daemon();
+  ASSERT_TRUE(raw_->attach(socket_));
+  expect_every_mark();
+}
+
+// A daemon up to 0.4.0 did not register the memory for minor faults.
+TEST_F(StrayPages, StopAGuestThatHasSeenOneUnderAnEarlierDaemon) {
+  stop_daemon();
+  const PageNo saved = first_hole();
+  ASSERT_TRUE(raw_->faults.set_registered({saved, 1}, false));
+  ASSERT_EQ(char{raw_->byte(saved)}, 0);
+  start_daemon();
+  Result<attach::Notice> reply = raw_->attach(socket_);
+  while (reply) reply = attach::receive_notice(raw_->socket);
+  EXPECT_EQ(reply.error().code, Code::corrupt);
+}
+
+TEST_F(StrayPages, GiveTheirMemoryBack) {
+  scan();
+  EXPECT_TRUE(eventually([&] { return count_pages(raw_->memory) <= kPages / 4; }));
+  expect_every_mark();
+}
+
+// Mapping a page again must not let a store past its protection.
+TEST_F(StrayPages, LoseNoStoreWhilePagesAreScannedUnmappedAndEvicted) {
+  const std::jthread stranger([this](const std::stop_token& ended) {
+    while (!ended.stop_requested()) {
+      scan();
+      unmap();
+      std::this_thread::sleep_for(200us);
+    }
+  });
+  constexpr char kRounds = 20;
+  for (char round = 0; round < kRounds; ++round) {
+    for (PageNo page = 0; page < kPages; ++page) {
+      ASSERT_EQ(char{raw_->byte(page)}, mark_of(page) + round) << "page " << page;
+      raw_->byte(page) = static_cast<char>(mark_of(page) + round + 1);
+    }
+  }
+}
+
+TEST_F(StrayPages, LoseNoStoreToAnUnmappedPageThatIsBeingSaved) {
+  in_daemon([&] { space_.writes.closed = true; });
+  std::jthread filler([this] {
+    for (PageNo page = 0; page < kPages; ++page) raw_->byte(page) = mark_of(page) + 1;
+  });
+  PageNo outgoing = 0;
+  ASSERT_TRUE(eventually([&] {
+    if (!space_.writes.held.empty()) outgoing = *space_.writes.held.begin();
+    return !space_.writes.held.empty();
+  }));
+  unmap();
+  volatile char& second_byte = *raw_->mapping.as<char>(outgoing * kPageSize + 1);
+  EXPECT_EQ(char{second_byte}, 0);
+  second_byte = 7;
+  in_daemon([&] { space_.writes.open(); });
+  filler.join();
+  for (PageNo page = 0; page < kPages; ++page) EXPECT_EQ(char{raw_->byte(page)}, mark_of(page) + 1);
+  EXPECT_EQ(char{second_byte}, 7);
+}
+
+}  // namespace
+}  // namespace tierswap

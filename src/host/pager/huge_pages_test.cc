@@ -164,7 +164,11 @@ TEST_F(HugePageTest, AVictimThatJoinsAPinnedHugePageWhileItIsSavedStays) {
   const PageNo victim = in_daemon([&] { return *space_.writes.held.begin(); });
   std::this_thread::sleep_for(1s);  // For the evictor to choose all the victims that it may.
   collapse_behind_the_pagers_back();
-  const Pin pin(&guest_->bytes()[victim * kPageSize]);
+  // A touch through the guest's mapping would cancel the eviction.
+  void* alias = ::mremap(&guest_->bytes()[victim * kPageSize], 0, kPageSize, MREMAP_MAYMOVE);
+  ASSERT_NE(alias, MAP_FAILED);
+  const Pin pin(static_cast<char*>(alias));
+  ::munmap(alias, kPageSize);
   in_daemon([&] { space_.writes.open(); });
   ASSERT_TRUE(shrinks_to(kAll.count - kFewPages));
   ASSERT_EQ(uint64_t{word(victim)}, 100 + victim);

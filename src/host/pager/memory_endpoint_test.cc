@@ -97,7 +97,7 @@ TEST_F(MemoryEndpointTest, ASavedPageThatReadsAsZerosStopsTheGuest) {
   EXPECT_EQ(expect_stop(guest, 3).code, Code::lost);
 }
 
-TEST_F(MemoryEndpointTest, AHoleFilledBehindThePagersBackStopsTheGuest) {
+TEST_F(MemoryEndpointTest, AHoleFilledBehindThePagersBackGetsTheGuestsPage) {
   RawGuest guest(kPages);
   ASSERT_TRUE(guest.attach(socket_));
   guest.fill_until_absent(3);
@@ -107,7 +107,7 @@ TEST_F(MemoryEndpointTest, AHoleFilledBehindThePagersBackStopsTheGuest) {
     std::ignore = ::pwrite(guest.memory.get(), "", 1, 3 * kPageSize);
     in_daemon([&] { space_.reads.open(); });
   });
-  EXPECT_EQ(expect_stop(guest, 3).code, Code::corrupt);
+  EXPECT_EQ(char{guest.byte(3)}, 1);
 }
 
 // A daemon may die between flagging a page as present and installing it.

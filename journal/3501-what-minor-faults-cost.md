@@ -1,0 +1,3 @@
+# What minor faults cost
+
+Not yet timed.

@@ -118,6 +118,7 @@ struct Manager {
   const PoolState& state;
   SegmentStore& store;
   DiskWatch disk_watch;
+  std::map<uint32_t, Time> hosts_heard_at;  // For `host rm`.
 
   Fences fences;
   Grants grants;
@@ -314,6 +315,8 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request, Preche
   if (const auto& about_keys = parts_->options.answer_about_keys) {
     if (std::optional<pb::Reply> reply = about_keys(caller, request)) co_return std::move(*reply);
   }
+  if (const auto host = host_named(caller); host && parts_->manager)
+    parts_->manager->hosts_heard_at[*host] = parts_->machine.loop.now();
   std::optional<Deferred<Callback>> in_window;
   if (parts_->has_started && caller == host_name(OwnerId{request.owner()})) {
     if (request.has_grant()) parts_->manager->repair.note_reached_by(OwnerId{request.owner()});
@@ -380,7 +383,11 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request, Preche
 }
 
 pb::HostUsage PoolNode::usage_of(uint32_t host) const {
-  return parts_->manager->retired_hosts.usage_of(host);
+  const auto& manager = *parts_->manager;
+  pb::HostUsage usage = manager.retired_hosts.usage_of(host);
+  if (const auto heard = manager.hosts_heard_at.find(host); heard != manager.hosts_heard_at.end())
+    usage.set_heard_ms_ago((manager.loop.now() - heard->second) / 1ms);
+  return usage;
 }
 
 pb::PoolNodeStatus PoolNode::status() const {

@@ -61,6 +61,56 @@ TEST_F(FailedDisk, OneWhoseSyncsHangIsReplacedAndStillServesReads) {
   expect_it_to_be_replaced();
 }
 
+TEST_F(FailedDisk, AnIdleOneThatReturnsWrongBytesIsReplaced) {
+  disk.misreads_now = [] { return true; };
+  expect_it_to_be_replaced();
+}
+
+TEST_F(FailedDisk, OneThatReadsRightAgainCountsAgain) {
+  disk.misreads_now = [] { return true; };
+  pool.world.run_for(6s);
+  EXPECT_FALSE(pool.status(0).caught_up());
+  disk.misreads_now = nullptr;
+  pool.world.run_for(10s);
+  expect_it_to_count_for(5);
+}
+
+// Its journal and its superblocks are sound.
+TEST_F(FailedDisk, OneThatLosesEachNewCopyIsReplaced) {
+  constexpr uint64_t kEnd = kSegments + 20;
+  Bytes new_contents;
+  for (uint64_t count = kSegments; count < kEnd; ++count)
+    new_contents += TestOwner::contents(count);
+  std::vector<ByteRange> written;
+  disk.on_write = [&](const NvmWrite& write) {
+    if (new_contents.contains(write.data.view().substr(0, kSectorSize)))
+      written.push_back({write.offset, write.data.size()});
+  };
+  bool is_lost = false;
+  disk.on_read = [&](uint64_t offset, uint64_t length) {
+    is_lost = std::ranges::any_of(written, [&](ByteRange it) {
+      return offset < it.offset + it.length && it.offset < offset + length;
+    });
+  };
+  disk.misreads_now = [&] { return is_lost; };
+  uint64_t count = kSegments;
+  for (; count < kEnd && owner.put(0, 1, count); ++count) pool.world.run_for(1s);
+  EXPECT_THAT(pool.status(0).waiting_for(), testing::HasSubstr("does not return what was written"));
+  pool.world.run_for(30s);
+  EXPECT_FALSE(owner.put(1, 0, count + 1));
+  pool.kill(0);
+  for (uint64_t stored = 0; stored < count; ++stored) EXPECT_THAT(owner.holders(stored), SizeIs(2));
+}
+
+TEST_F(FailedDisk, OneWhoseStoredCopiesHaveAllRottedHasNotFailed) {
+  const Bytes image = disk.durable().read(0, disk.size());
+  for (uint64_t count = 0; count < kSegments; ++count) {
+    const size_t at = image.find(TestOwner::contents(count).substr(0, kSectorSize));
+    if (at != Bytes::npos) disk.flip_bit(at);
+  }
+  expect_it_to_count_for(20);
+}
+
 // Each read ends before the peers have taken the node for absent, and long after its caller has
 // given up.
 TEST_F(FailedDisk, OneWhoseReadsAllEndTooLateIsReplaced) {

@@ -10,6 +10,7 @@ std::string DiskWatch::fault() const {
   if (syncs_hang()) return "does not finish a write";
   if (reads_hang()) return "does not finish a read";
   if (!reads_fail_) return "";
+  if (has_lied_) return "does not return what was written";
   return has_relapsed_ ? "fails again and again" : "fails every read";
 }
 
@@ -34,10 +35,14 @@ Task<> DiskWatch::probe_loop() {
     // Hosts avoid a slow node, so it may get no commit that would show its recovery.
     if (slow_probes_ > 0 && !is_slow_to_commit()) std::ignore = journal_.durable();
     const Time began = loop_.now();
-    failures = co_await can_read() ? 0 : failures + 1;
+    const bool answers = co_await can_read();
     // A read that by itself outlasts every caller does not show that the disk works.
-    const Time turn_began = std::max(began, store_.reads().last_ended_turn_began());
-    note_probe(hangs_.has_hung(turn_began) || failures >= tuning::kFailedDiskProbes, failures > 0);
+    const bool is_late = hangs_.has_hung(std::max(began, store_.reads().last_ended_turn_began()));
+    const bool lies = answers && !is_late && co_await read_back_.finds_lie();
+    has_lied_ |= lies;
+    failures = answers && !lies ? 0 : failures + 1;
+    note_probe(is_late || failures >= tuning::kFailedDiskProbes, failures > 0);
+    if (failures == 0 && !reads_fail_) has_lied_ = false;
   }
 }
 
@@ -54,6 +59,7 @@ void DiskWatch::note_probe(bool shows_fault, bool has_failed) {
     failed_at_ = now;
   } else if (!has_relapsed_ || now >= failed_at_ + tuning::kDiskProbation) {
     reads_fail_ = false;
+    if (has_lied_) read_back_.suspect_all();
     relapses_until_ = now + tuning::kDiskRelapseWindow;
   }
 }

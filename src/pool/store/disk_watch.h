@@ -1,12 +1,13 @@
-// Notices that this node's disk has failed although its daemon lives on: an access hangs, or no
-// read succeeds. It reads a sector now and then, so that it also notices on an idle node. The node
-// owns one, and calls it from its loop.
+// Notices that this node's disk has failed although its daemon lives on: an access hangs, no read
+// succeeds, or it does not return what was written. It reads a sector now and then, so that it also
+// notices on an idle node. The node owns one, and calls it from its loop.
 //
 // It only observes, and the fault is over as soon as the disk works again, unless it keeps coming
 // back. A few bad blocks are no fault of the whole disk, and are left to the scrub.
 #pragma once
 
 #include "io/hang_watch.h"
+#include "pool/store/read_back.h"
 #include "pool/store/segment_store.h"
 #include "pool/store/tuning.h"
 
@@ -14,8 +15,14 @@ namespace tierswap {
 
 class DiskWatch {
  public:
-  DiskWatch(Loop& loop, Nvm& nvm, Journal& journal, SegmentStore& store)
-      : loop_(loop), nvm_(nvm), journal_(journal), store_(store) {}
+  // `suspect` is as for ReadBack.
+  DiskWatch(Loop& loop, Nvm& nvm, Journal& journal, SegmentStore& store,
+            std::function<void(SegmentKey)> suspect)
+      : loop_(loop),
+        nvm_(nvm),
+        journal_(journal),
+        store_(store),
+        read_back_(nvm, journal, store, std::move(suspect)) {}
   void start() { scope_.spawn(probe_loop()); }
 
   // What is wrong, in words that follow "its disk". Empty while the disk works.
@@ -35,11 +42,13 @@ class DiskWatch {
   Nvm& nvm_;
   Journal& journal_;
   SegmentStore& store_;
+  ReadBack read_back_;
   HangWatch hangs_{loop_, tuning::kDiskHangsAfter};
   std::optional<SegmentKey> last_probed_;
   uint64_t probes_ = 0;
   uint64_t slow_probes_ = 0;  // In a row.
   bool reads_fail_ = false;
+  bool has_lied_ = false;      // During the present fault, or the probes that may begin one.
   bool has_relapsed_ = false;  // The present fault began soon after the last had ended.
   Time failed_at_;
   Time relapses_until_ = Time::min();

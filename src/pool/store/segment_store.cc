@@ -234,6 +234,8 @@ Task<Result<>> SegmentStore::pack(SegmentKey key, ByteView image, Omissions omit
 }
 
 void SegmentStore::note_changed(SegmentKey key, const StoredSegment& former) {
+  if (former.blocks.empty() || former.generation != state_.segments().at(key).generation)
+    newest_ = key;
   release_variants(key, former);
   if (!former.blocks.empty() && !former.is_in_same_place(state_.segments().at(key)))
     release_extents(key.owner, former);

@@ -45,6 +45,8 @@ constexpr Duration kQueuedReadLifetime = 7s;
 constexpr Duration kDiskProbeInterval = 1s;
 constexpr uint64_t kPlacesPerDiskProbe = 8;
 constexpr int kFailedDiskProbes = 3;
+// Each probe also reads a block of the newest copy back. No bad block spoils this many in a row.
+constexpr size_t kWrongNewCopiesOfALyingDisk = 3;
 // A disk that fails again within the window counts only once it has worked for the probation. That
 // is longer than its peers wait before they replace its copies.
 constexpr Duration kDiskRelapseWindow = 60s;

@@ -98,6 +98,26 @@ TEST(Streaming, CopyingAGuestWritesAlmostNothingAndLeavesItsResidentPages) {
   EXPECT_LE(std::ranges::count(run.present(), true), kResident);
 }
 
+// As QEMU's parallel migration does. Each thread has a part of the memory.
+TEST(Streaming, ManyThreadsCopyAGuestAtOnce) {
+  constexpr PageNo kPart = 16;
+  CopiedGuest run;
+  run.run(run.touch_all(0, 1));
+  uint32_t reads = 0;
+  run.host.computer().disk.read_latency = 1ms;
+  run.host.computer().disk.on_read = [&](uint64_t, uint64_t) { ++reads; };
+  const auto copy = [&](PageNo first) -> Task<> {
+    for (PageNo page = first; page < first + kPart; ++page)
+      co_await run.touch(page, false, Memory::kCopier);
+  };
+  Scope threads;
+  for (PageNo first = 0; first < kPages; first += kPart) threads.spawn(copy(first));
+  run.world.run_until([&] { return threads.size() == 0 || reads > 10 * kPages; });
+  EXPECT_EQ(threads.size(), 0) << "the threads undo each other's faults";
+  run.host.computer().disk.on_read = nullptr;
+  EXPECT_LE(std::ranges::count(run.present(), true), kResident);
+}
+
 TEST(Streaming, AGuestCanBeCopiedWhileNoneOfItsPagesCanBeSaved) {
   CopiedGuest run;
   run.memory->stop_khugepaged();  // A page that stays in a huge one would keep its frame.

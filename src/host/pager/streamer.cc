@@ -80,6 +80,7 @@ bool Streamer::try_serve(const Fault& fault) {
   if (frames_.state(fault.page) != PageState::streamed)
     return fault.is_bulk && try_serve_bulk(fault);
   Piece& piece = piece_with(fault.page);
+  piece.is_awaited |= piece.phase == Piece::Phase::installing;
   if (piece.phase != Piece::Phase::shown) return true;
   fault.kind == Fault::Kind::write_protected ? on_store(piece, fault)
                                              : memory_.wake({fault.page, 1});
@@ -106,16 +107,22 @@ bool Streamer::try_serve_bulk(const Fault& fault) {
   }
   supply_ = std::max(supply_, frames_.window() + frames_.vacant());
   if (max_batch() == 0) return false;
-  last_fault_ = loop_.now();
-  for (const Piece& piece : pieces_ | std::views::reverse) {
+  for (Piece& piece : pieces_ | std::views::reverse) {
     if (piece.must_leave()) continue;
     const bool may_bring_it = std::ranges::binary_search(piece.pages, page);
     if (!may_bring_it && !std::ranges::binary_search(piece.unread, page)) continue;
+    last_fault_ = loop_.now();
+    piece.is_awaited |= may_bring_it && piece.phase < Piece::Phase::shown;
     reach(*std::shared_ptr(piece.batch));
     return may_bring_it;
   }
-  reach(*begin_batch(page, tuning::kMinStreamBatchPages));
-  return true;
+  if (!has_room_for(tuning::kMinStreamBatchPages)) {
+    if (frames_.vacant() > 0) return false;
+    deferred_.insert(page);
+    return true;
+  }
+  begin_batch(page, tuning::kMinStreamBatchPages);
+  return try_serve_bulk(fault);
 }
 
 void Streamer::on_store(Piece& piece, const Fault& fault) {
@@ -154,7 +161,23 @@ uint32_t Streamer::frames_wanted() const {
   return pages;
 }
 
-std::shared_ptr<Streamer::Batch> Streamer::begin_batch(PageNo first, uint32_t size) {
+// How many of the oldest must be retired for one more of that size.
+size_t Streamer::batches_in_the_way(uint32_t size) const {
+  uint32_t live = std::min(size, max_batch());
+  for (const auto& each : batches_) live += each->size;
+  size_t count = 0;
+  while (live > tuning::kLiveStreamBatches * max_batch()) live -= batches_[count++]->size;
+  return count;
+}
+
+bool Streamer::has_room_for(uint32_t size) const {
+  const auto in_the_way = batches_ | std::views::take(batches_in_the_way(size));
+  return std::ranges::none_of(pieces_, [&](const Piece& piece) {
+    return piece.is_awaited && std::ranges::count(in_the_way, piece.batch) > 0;
+  });
+}
+
+void Streamer::begin_batch(PageNo first, uint32_t size) {
   size = std::min(size, max_batch());
   const auto batch = std::make_shared<Batch>(Batch{.size = size, .end = first});
   const auto limit =
@@ -175,27 +198,24 @@ std::shared_ptr<Streamer::Batch> Streamer::begin_batch(PageNo first, uint32_t si
     reads += is_saved;
     ++batch->pages;
   }
-  if (pieces.empty()) return batch;
+  if (pieces.empty()) return;
 
+  const size_t in_the_way = batches_in_the_way(size);
   batches_.push_back(batch);
   if (batches_.size() == 1) tasks_.spawn(expire_loop());
-  uint32_t live = 0;
-  for (const auto& each : batches_) live += each->size;
-  for (; live > tuning::kLiveStreamBatches * max_batch(); retire_oldest())
-    live -= batches_.front()->size;
+  for (size_t i = 0; i < in_the_way; ++i) retire_oldest();
   in_pieces_ += batch->pages;
   fit_window();
   while (!pieces.empty()) {
     pieces_.splice(pieces_.end(), pieces, pieces.begin());
     tasks_.spawn(stream(std::prev(pieces_.end())));
   }
-  return batch;
 }
 
 void Streamer::reach(Batch& batch) {
   if (std::exchange(batch.is_reached, true)) return;
   changed_.notify();
-  begin_batch(batch.end, 2 * batch.size);
+  if (has_room_for(2 * batch.size)) begin_batch(batch.end, 2 * batch.size);
 }
 
 void Streamer::retire_oldest() {
@@ -203,6 +223,10 @@ void Streamer::retire_oldest() {
   batches_.pop_front();
   changed_.notify();
   retired_.notify();
+}
+
+void Streamer::wake_deferred() {
+  for (const PageNo page : std::exchange(deferred_, {})) memory_.wake({page, 1});
 }
 
 // A hypervisor that has waited in vain for frames faults again, and gets smaller batches.
@@ -235,6 +259,7 @@ Task<> Streamer::stream(std::list<Piece>::iterator piece) {
   if (!installed) co_return memory_.stop(installed.error());
   piece->phase = Piece::Phase::shown;
   memory_.wake(piece->span);
+  if (std::exchange(piece->is_awaited, false)) wake_deferred();
 
   while (!piece->must_leave()) co_await retired_.wait();
   std::vector<PageNo> changed;

@@ -10,6 +10,10 @@
 // limit. Batches grow only as far as frames can be had, so a guest can still leave a host on which
 // nothing can be evicted.
 //
+// A batch never makes way while a thread waits for one of its pages, or many threads would only
+// undo each other's faults. A fault that finds the window so taken is served the ordinary way if a
+// frame is vacant, and otherwise waits for its turn.
+//
 // The guest sees those pages too. So a page is protected from the instant that it is installed,
 // until a store *opens* it, which clears its saved bit. An open page is discarded only if it is all
 // zeros once it has been protected again. Otherwise it becomes resident. If the daemon dies, the
@@ -67,6 +71,7 @@ class Streamer final : public GuestMemory::Observer {
     bool has_saved_pages = false;
     std::vector<PageNo> open;  // In order.
     bool is_dismissed = false;
+    bool is_awaited = false;  // By a thread, and not shown yet.
   };
 
   Piece& piece_with(PageNo streamed);
@@ -75,9 +80,12 @@ class Streamer final : public GuestMemory::Observer {
   uint32_t max_window() const;
   uint32_t max_batch() const;
   void fit_window();
-  std::shared_ptr<Batch> begin_batch(PageNo first, uint32_t size);
+  size_t batches_in_the_way(uint32_t size) const;
+  bool has_room_for(uint32_t size) const;
+  void begin_batch(PageNo first, uint32_t size);
   void reach(Batch& batch);
   void retire_oldest();
+  void wake_deferred();
   Task<> expire_loop();
 
   Task<> stream(std::list<Piece>::iterator piece);
@@ -105,8 +113,9 @@ class Streamer final : public GuestMemory::Observer {
 
   std::deque<std::shared_ptr<Batch>> batches_;  // Those that are not retired, oldest first.
   std::list<Piece> pieces_;
-  uint32_t in_pieces_ = 0;  // Their pages.
-  uint32_t installed_ = 0;  // Never more than the window.
+  std::set<PageNo> deferred_;  // Their faults are repeated once the window may have room.
+  uint32_t in_pieces_ = 0;     // Their pages.
+  uint32_t installed_ = 0;     // Never more than the window.
   // The most frames that have been vacant or in the window since the hypervisor last stood still.
   int64_t supply_ = 0;
   bool is_writing_ = false;  // The hypervisor seems to be loading the guest.

@@ -73,6 +73,35 @@ TEST(HostThatDiesAtOnce, ItsLastFreesGiveWayToSecondCopies) {
   EXPECT_EQ(run.single_copy_bytes(), 0) << "live pages have no second copy";
 }
 
+// A node answers so if one of the copies is being refilled.
+TEST(HostThatDiesAtOnce, AlsoIfItsLastRoundHasMetARefill) {
+  FreedPoolPages run;
+  std::set<uint64_t> calls;
+  run.host(0).computer().port.tamper = [&](bool is_reply, Bytes& message) {
+    if (pb::Request request;
+        !is_reply && request.ParseFromString(message) && request.has_release_slots())
+      calls.insert(request.id());
+  };
+  std::set<size_t> refusers;
+  for (const size_t n : {0, 1, 2}) {
+    run.node(n).computer().port.tamper = [&, n](bool is_reply, Bytes& message) {
+      pb::Reply reply;
+      if (!is_reply || !reply.ParseFromString(message) || !calls.contains(reply.id()) ||
+          reply.body_case() != pb::Reply::BODY_NOT_SET || !refusers.insert(n).second)
+        return;
+      reply.set_error_code(std::to_underlying(Code::conflict));
+      message = reply.SerializeAsString();
+    };
+  }
+  run.free_seven_in_sixteen(FreedPoolPages::kPages / 8, 0s);
+  ASSERT_TRUE(run.world.run_until([&] { return refusers.size() >= 2; }));
+  run.free_seven_in_sixteen(FreedPoolPages::kPages, 0s);
+  run.host(0).kill();
+  wipe(run.cluster, run.node(2));
+  run.world.run_for(30s);
+  EXPECT_EQ(run.single_copy_bytes(), 0) << "live pages have no second copy";
+}
+
 TEST(HostThatDiesAtOnce, SoDoThoseOfAPagedGuest) {
   expect_known_bug("X17", "live pages have no second copy", [] {
     FreedPoolPages run;

@@ -155,6 +155,9 @@ Task<bool> Releaser::send(Link link, std::span<const Due> batch) {
   request = co_await on_worker(loop_, std::move(sign_all));
   const Result<> kept = outcome(
       co_await links_.call(link, &PoolLink::writes, std::move(request), tuning::kReleaseTimeout));
+  // One of the copies is being refilled. The node has kept the other releases, and the next round
+  // sends them all again. A pause would let every free until then go unreleased.
+  if (failed_with(kept, Code::conflict)) co_return true;
   // A node of release 0.2.0 knows no such request. Its upgrade brings a new connection.
   if (!kept && !failed_with(kept, Code::invalid)) co_return false;
   rare_path<"mover: dead slots are released">();

@@ -49,12 +49,21 @@ constexpr std::array kHarmlessIoctls{
     all_of_type(0x12),       // Block devices: sizes and discards.
     Ioctls{0x0301, 0x0301},  // HDIO_GETGEO.
     Ioctls{0x5326, 0x5329},  // A CD drive's status and door.
+    Ioctls{0x5309, 0x5309},  // CDROMEJECT.
+    Ioctls{0x5319, 0x5319},  // CDROMCLOSETRAY.
+    Ioctls{0x7080, 0x709f},  // Parallel ports.
+    Ioctls{0x4801, 0x4802},  // The descriptor of a hidraw device, such as a security key.
+    Ioctls{0xa404, 0xa404},  // SGX_IOC_VEPC_REMOVE_ALL, at a reset. Enclaves are not in the RAM.
+    Ioctls{0x8100, 0x8117},  // A disk exported by VDUSE. The next request would pin.
+    Ioctls{0xe500, 0xe500},  // FUSE_DEV_IOC_CLONE, for one exported by FUSE.
     all_of_type('f'),        // Files: flags and extents.
     Ioctls{0x7601, 0x7601},  // FS_IOC_GETVERSION, by which 9p tells a file from a former one.
     all_of_type('X'),        // XFS.
     all_of_type(0x94),       // Cloning of files.
     all_of_type('E'),        // Input devices.
     all_of_type('A'),        // Sound.
+    all_of_type('P'),        // The same, through OSS.
+    Ioctls{0x4d76, 0x4d76},  // OSS_GETVERSION.
     all_of_type('U'),        // Mixers, and USB devices, whose transfers the kernel copies.
     all_of_type(UFFDIO),     // Until guard_ram().
 };

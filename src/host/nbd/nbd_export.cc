@@ -169,14 +169,18 @@ class Export final : public NbdExport {
     co_return true;
   }
 
-  // Only a disk with a guard can tell whether a guest that migrates here has brought its pages.
+  // Only a disk with a guard can tell whether a guest that migrates here has brought its pages. A
+  // QEMU that has replaced itself in a live update has -incoming too, but its pages are here.
   Result<> check_client(const ClientProcess& process, DiskClients::Role role) const {
     const Result<> allowed = mode_.check_disk_client(process, role);
     if (!allowed) return allowed;
-    if (::access(guard_.c_str(), F_OK) == 0 || !process.has_incoming_guest()) return {};
+    if (::access(guard_.c_str(), F_OK) == 0 || !process.has_incoming_guest() ||
+        mode_.disk_clients().has_admitted(process))
+      return {};
     return fail(Code::conflict,
                 "a guest that migrates here would not find its pages on this swap disk; move it "
-                "with libvirt, which copies them");
+                "with libvirt, which copies them. One that was saved while it used this disk can "
+                "resume on a copy, which `qemu-img convert` makes from the disk's URI");
   }
 
   bool add_client(const DiskClients::Connection& client, DiskClients::Role role) {

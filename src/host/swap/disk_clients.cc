@@ -98,6 +98,15 @@ std::vector<ClientProcess> DiskClients::users() const {
   return all;
 }
 
+bool DiskClients::has_admitted(const ClientProcess& process) const {
+  const auto is_itself = [&](const std::optional<ClientProcess>& known) {
+    return known && known->started != 0 && process.started != 0 && known->is_same(process);
+  };
+  return is_itself(hypervisor_) || is_itself(last_to_leave_) ||
+         std::ranges::any_of(expected_, is_itself) ||
+         std::ranges::any_of(connected_, is_itself, &Connection::process);
+}
+
 std::optional<ClientProcess> DiskClients::holder() const {
   return hypervisor_ && hypervisor_->may_be_alive() ? hypervisor_ : std::nullopt;
 }
@@ -166,6 +175,7 @@ Result<> DiskClients::add(const Connection& connection, Role role) {
 // If the file cannot be written, it only goes on listing a process that has left.
 void DiskClients::remove(const Connection& connection) {
   connected_.remove(&connection);
+  last_to_leave_ = connection.process;
   std::ignore = save();
 }
 

@@ -48,6 +48,10 @@ class DiskClients {
   Result<> add(const Connection& connection, Role role);
   void remove(const Connection& connection);
 
+  // Whether it holds the disk, uses it, or was the last to leave it. A process stays the same
+  // through an exec, which closes its connection.
+  bool has_admitted(const ClientProcess& process) const;
+
   // The last hypervisor, unless it has exited.
   std::optional<ClientProcess> holder() const;
   // The same, unless it has closed the disk, as after `virsh detach-disk`.
@@ -77,6 +81,7 @@ class DiskClients {
   // The last of each, which may have exited.
   std::optional<ClientProcess> hypervisor_;
   std::optional<ClientProcess> guest_;
+  std::optional<ClientProcess> last_to_leave_;
   uint32_t guest_pages_ = 0;
   std::optional<uid_t> last_user_;
   Fd file_;

@@ -69,8 +69,6 @@ Result<Notice> receive_notice(const Fd& socket);
 // Whether the guest has left so many notices unread that only necessary ones should be added.
 bool has_backlog(const Fd& socket);
 
-// To free no pages, at the end of the memory, says that the guest has bound a part of that to NUMA
-// nodes, and has yet to run. It is stopped if its minimum does not fit them.
 void send_free(const Fd& socket, PageRange pages);
 // Never blocks. It fails with `not_found` if none is waiting, and `unreachable` after a hang-up.
 Result<PageRange> receive_free(const Fd& socket);

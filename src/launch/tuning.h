@@ -10,11 +10,17 @@ namespace tierswap::tuning {
 constexpr RetryPolicy kLaunchRetry{.delay = 20ms, .max_delay = 1s};
 
 // A daemon that is starting has not yet opened its socket to its `guest_group`. So a launcher
-// believes that it lacks permission only after this many attempts in a row, which take over 2 s.
+// believes that it lacks permission only after this many attempts, which take over 2 s. The same
+// holds for a daemon that has ended before it has served.
 constexpr int kMaxLaunchDenials = 8;
 
-// How long an unpaged guest waits for its host to take back loans. Proxmox gives a start 30 s.
-constexpr RetryPolicy kRoomRetry{.delay = 20ms, .max_delay = 500ms, .timeout = 20s};
+// An unpaged guest waits for its host to take back loans, until that has got nowhere for this long.
+// Proxmox gives a start 30 s.
+constexpr Duration kRepaymentPatience = 20s;
+constexpr RetryPolicy kRoomRetry{.delay = 20ms, .max_delay = 500ms};
+
+// How often a start that waits in QEMU's place looks whether it still has that place.
+constexpr Duration kSwitchPollInterval = 500ms;
 
 // A wait that is longer than this is explained on stderr. A boot storm's waits are shorter.
 constexpr Duration kLaunchPatience = 10s;

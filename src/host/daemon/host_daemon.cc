@@ -21,10 +21,10 @@
 #include "host/daemon/launch_server.h"
 #include "host/daemon/load_poll.h"
 #include "host/daemon/tuning.h"
-#include "host/daemon/unpaged_demand.h"
 #include "host/daemon/vm_sockets.h"
 #include "host/pager/housekeeping_cores.h"
-#include "host/pager/released_ram.h"
+#include "host/pager/untouched_ram.h"
+#include "launch/client.h"
 #include "registry/registry.h"
 #include "rpc/server.h"
 
@@ -40,17 +40,6 @@ Result<Bytes> read_secret(const std::filesystem::path& file) {
                                          file.string(), kSecretBytes));
 }
 
-Result<MachineMemory> read_memory_with_demand(const std::filesystem::path& socket_folder) {
-  // These are read first, so that a page that is touched meanwhile counts twice, and not never.
-  int64_t promised = 0;
-  for (const ReleasedRam& ram : find_released_ram(socket_folder)) promised += ram.untouched_pages;
-  Result<MachineMemory> memory = read_machine_memory();
-  if (!memory) return memory;
-  memory->awaited = static_cast<int64_t>(UnpagedDemand::bytes() / kPageSize);
-  memory->promised = promised;
-  return memory;
-}
-
 ShardOptions shard_options(const HostConfig& config, const Bytes& secret,
                            const HostMachine& machine) {
   return {.cluster = config.cluster,
@@ -61,7 +50,7 @@ ShardOptions shard_options(const HostConfig& config, const Bytes& secret,
           .has_pool = config.has_pool,
           .dram_bytes = config.dram,
           .sharing = parse_sharing(config.sharing).value_or(Sharing::none),
-          .machine_reader = std::bind_front(read_memory_with_demand, config.socket_folder()),
+          .machine_reader = std::bind_front(read_room_of_machine, config.socket_folder()),
           .memory_cap_bytes = saved_memory_cap(config),
           .stall_target = config.stall_target,
           .index_memory = config.index_memory,
@@ -90,6 +79,7 @@ Task<pb::Reply> answer(const HostConfig& config, ShardThread& shard, KeyUpdater&
 Task<> announce_when_serving(const ShardThread& shard, const HostConfig& config,
                              std::filesystem::path config_file) {
   co_await shard.serving();
+  ::unlink(launch::never_served_in(config.socket_folder()).c_str());
   note_mount(config);
   note_socket_folder(config, config_file);
   announce_ready(host_name(config.id));
@@ -155,6 +145,8 @@ Result<> run_host(const HostConfig& config, const std::filesystem::path& config_
   if (Result<> mounted = check_mount(config); !mounted) return mounted;
   if (Result<> unused = check_socket_folder(config, config_file); !unused) return unused;
   if (Result<> made = make_private_folder(config.socket_folder()); !made) return made;
+  if (!replaces && !has_run_since_boot(config))
+    std::ofstream(launch::never_served_in(config.socket_folder())).flush();
   const Result<HypervisorGroup> guests = HypervisorGroup::named(config.guest_group);
   if (!guests) return fail(guests);
   const Result<Bytes> secret = read_secret(config.secret);

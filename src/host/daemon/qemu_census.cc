@@ -55,17 +55,13 @@ std::string one_line(std::string_view text) {
   return line;
 }
 
-std::vector<std::string> split(const std::string& text, char end) {
-  std::vector<std::string> parts;
-  std::istringstream stream(text);
-  for (std::string part; std::getline(stream, part, end);) parts.push_back(part);
-  return parts;
-}
-
 Result<std::vector<std::string>> words_in(const fs::path& file) {
   const Result<std::string> text = read_kernel_file(file);
   if (!text) return fail(text);
-  return split(*text, '\0');
+  std::vector<std::string> words;
+  std::istringstream stream(*text);
+  for (std::string word; std::getline(stream, word, '\0');) words.push_back(word);
+  return words;
 }
 
 std::string variable(const std::vector<std::string>& environment, const std::string& name) {
@@ -94,13 +90,9 @@ bool uses_folder(const fs::path& process, const std::vector<std::string>& enviro
 Result<> measure(const fs::path& process, Qemu& qemu) {
   const Result<std::string> status = read_kernel_file(process / "status");
   if (!status) return fail(status);
-  for (const std::string& line : split(*status, '\n')) {
-    std::string key;
-    uint64_t kib = 0;
-    std::istringstream(line) >> key >> kib;
-    if (key == "RssAnon:" || key == "HugetlbPages:") qemu.private_bytes += kib * kKiB;
-    if (key == "RssShmem:") qemu.shared_bytes = kib * kKiB;
-  }
+  qemu.private_bytes =
+      bytes_in_status(*status, "RssAnon") + bytes_in_status(*status, "HugetlbPages");
+  qemu.shared_bytes = bytes_in_status(*status, "RssShmem");
   if (qemu.memory_socket.empty()) return {};
   for (const fs::path& fd : list_folder(process / "fd").value_or(std::vector<fs::path>())) {
     struct stat file{};
@@ -127,7 +119,6 @@ Result<Qemu> describe(const fs::path& process, const std::optional<fs::path>& so
             .name = one_line(command->guest_name().value_or("process " + std::to_string(pid))),
             .uuid = one_line(command->uuid()),
             .ram_bytes = command->ram_bytes(),
-            .anonymous_ram_bytes = command->anonymous_ram_bytes(),
             .memory_socket = variable(*environment, preload::kSocket),
             .why_unpaged = one_line(variable(*environment, launch::kWhyUnpagedVariable))};
   for (const preload::Block& block : command->memory_blocks()) {

@@ -21,7 +21,6 @@ struct Qemu {
   std::string name;
   std::string uuid;
   uint64_t ram_bytes = 0;
-  uint64_t anonymous_ram_bytes = 0;
   std::string memory_socket;              // If it has started paged.
   std::string why_unpaged;                // Otherwise, if its launcher has said.
   uint64_t private_bytes = 0;             // With hugetlbfs's pages.
@@ -55,6 +54,8 @@ class QemuCensus {
  public:
   QemuCensus(Loop& loop, std::filesystem::path socket_folder)
       : loop_(loop), socket_folder_(std::move(socket_folder)), ended_(loop) {}
+
+  const std::filesystem::path& socket_folder() const { return socket_folder_; }
 
   // It has every QEMU that ran throughout the call. Calls that overlap share one look.
   Task<Result<std::vector<Qemu>>> take();

@@ -1,59 +1,121 @@
 #include "host/daemon/unpaged_demand.h"
 
-#include <atomic>
+#include <spdlog/spdlog.h>
+
+#include <ranges>
 
 #include "base/limits.h"
+#include "base/size.h"
 #include "host/daemon/tuning.h"
+#include "host/daemon/unpaged_ram.h"
+#include "io/on_worker.h"
+#include "launch/client.h"
+#include "launch/tuning.h"
 
 namespace tierswap {
 namespace {
 
-std::atomic<uint64_t> demand_bytes;
+// If the next measurement takes longer, as when a QEMU hangs in the kernel, nothing new is lent.
+constexpr Duration kMeasurementLife = 5s;
+
+// Of those that still run, given what was announced of each.
+Result<std::map<pid_t, UntouchedRam>> measure(const std::map<pid_t, uint64_t>& guests) {
+  std::map<pid_t, UntouchedRam> measured;
+  for (const auto& [pid, announced_bytes] : guests) {
+    Result<UntouchedRam> ram = measure_unpaged_ram(pid, announced_bytes);
+    if (!ram && !failed_with(ram, Code::not_found)) return fail(ram);
+    if (ram) measured[pid] = std::move(*ram);
+  }
+  return measured;
+}
 
 }  // namespace
 
-UnpagedDemand::UnpagedDemand(Loop& loop, QemuCensus& census)
-    : loop_(loop), census_(census), announced_(loop) {
+UnpagedDemand::UnpagedDemand(Loop& loop, QemuCensus& census) : loop_(loop), census_(census) {
+  publish();
   tasks_.spawn(follow_loop());
 }
 
-uint64_t UnpagedDemand::bytes() { return demand_bytes; }
-
 void UnpagedDemand::announce(const ClientProcess& launcher, uint64_t ram_bytes) {
   if (!launcher.is_visible()) return;  // Nothing would show its end.
-  starts_.insert_or_assign(launcher.id, Start{launcher, ram_bytes});
+  const auto known = starts_.find(launcher.id);
+  if (known != starts_.end() && known->second.launcher.is_same(launcher)) return;
+  const UntouchedRam at_least{.pages = static_cast<int64_t>(ram_bytes / kPageSize)};
+  const UntouchedRam ram = measure_unpaged_ram(launcher.id, ram_bytes).value_or(at_least);
+  starts_.insert_or_assign(launcher.id, Start{launcher, ram_bytes, ram, loop_.now()});
+  measured_.erase(launcher.id);
   publish();
-  announced_.notify();
+}
+
+// A shard that does not serve cannot say what it has lent, and takes nothing back.
+Result<> UnpagedDemand::check_repaid(const ClientProcess& launcher, const pb::ShardStatus& shard) {
+  const auto found = starts_.find(launcher.id);
+  if (found == starts_.end()) return {};
+  Start& start = found->second;
+  const uint64_t owed = shard.serving() ? shard.memory().owed_bytes() : UINT64_MAX;
+  if (owed == 0) return {};
+  if (owed < start.least_owed_bytes) {
+    start.least_owed_bytes = owed;
+    start.last_progress = loop_.now();
+  }
+  const bool has_stalled = loop_.now() >= start.last_progress + tuning::kRepaymentPatience;
+  if ((has_stalled || !shard.serving()) && fits_as_it_is(start)) return {};
+  if (!has_stalled) return fail(Code::unreachable, launch::kIsTakingBackLoans);
+  const std::string why = shard.serving() ? fmt::format("they still owe {}", format_size(owed))
+                                          : "its daemon is waiting for " + shard.waiting_for();
+  return fail(Code::no_space, launch::lacks_room_for(start.ram_bytes, why));
+}
+
+bool UnpagedDemand::fits_as_it_is(const Start& start) const {
+  const auto machine = read_room_of_machine(census_.socket_folder());
+  const auto cgroups = read_room_of_cgroups(start.launcher.id, census_.socket_folder());
+  const auto has_room = [&](const Enclosure& one) {
+    return one.used + start.at_first.pages <= one.limit;
+  };
+  return machine && start.at_first.pages <= machine->room() &&
+         (start.at_first.bindings.empty() || machine->missing_on_nodes == 0) && cgroups &&
+         std::ranges::all_of(*cgroups, has_room);
 }
 
 void UnpagedDemand::publish() const {
-  uint64_t sum = 0;
-  for (const auto& [pid, untouched] : untouched_bytes_) sum += untouched;
-  for (const auto& [pid, start] : starts_)
-    sum += untouched_bytes_.contains(pid) ? 0 : start.ram_bytes;
-  demand_bytes = sum;
+  std::vector<UntouchedRam> guests;
+  std::ranges::copy(measured_ | std::views::values, std::back_inserter(guests));
+  for (const auto& [pid, start] : starts_) {
+    if (!measured_.contains(pid)) guests.push_back(start.at_first);
+  }
+  publish_awaited_ram(std::move(guests), expiry_);
 }
 
 // A launcher that has daemonized is dropped only with a census that began after its end, and so has
 // its QEMU.
+Task<Result<>> UnpagedDemand::measure_all() {
+  std::map<pid_t, Start> ended = starts_;
+  std::erase_if(ended, [](const auto& each) { return each.second.launcher.may_be_alive(); });
+  const Result<std::vector<Qemu>> qemus = co_await census_.take();
+  if (!qemus) co_return fail(qemus);
+  std::map<pid_t, uint64_t> guests;
+  for (const auto& [pid, start] : starts_) {
+    if (!ended.contains(pid)) guests[pid] = start.ram_bytes;
+  }
+  for (const Qemu& qemu : *qemus) {
+    if (qemu.memory_socket.empty()) guests.emplace(qemu.pid, 0);
+  }
+  auto measured = co_await on_worker(loop_, std::bind_front(measure, std::move(guests)));
+  if (!measured) co_return fail(measured);
+  measured_ = std::move(*measured);
+  for (const auto& [pid, start] : ended) {
+    if (starts_.at(pid).launcher.is_same(start.launcher)) starts_.erase(pid);
+  }
+  co_return {};
+}
+
 Task<> UnpagedDemand::follow_loop() {
-  for (;;) {
-    std::map<pid_t, Start> ended = starts_;
-    std::erase_if(ended, [](const auto& each) { return each.second.launcher.may_be_alive(); });
-    if (const Result<std::vector<Qemu>> qemus = co_await census_.take()) {
-      for (const auto& [pid, start] : ended) {
-        if (starts_.at(pid).launcher.is_same(start.launcher)) starts_.erase(pid);
-      }
-      untouched_bytes_.clear();
-      for (const Qemu& qemu : *qemus) {
-        const uint64_t most = std::min(qemu.anonymous_ram_bytes, kMaxVmBytes);
-        if (qemu.memory_socket.empty())
-          untouched_bytes_[qemu.pid] =
-              most - std::min(most, qemu.private_bytes + qemu.shared_bytes);
-      }
-      publish();
-    }
-    while (starts_.empty() && untouched_bytes_.empty()) co_await announced_.wait();
+  for (bool has_failed = false;;) {
+    const Result<> measured = co_await measure_all();
+    if (!std::exchange(has_failed, !measured) && !measured)
+      spdlog::warn("no more memory is lent for now: {}", measured.error().message);
+    expiry_ = measured ? loop_.now() + kMeasurementLife : Time::min();
+    publish();
     co_await loop_.sleep(tuning::kUnpagedDemandInterval);
   }
 }

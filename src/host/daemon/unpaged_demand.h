@@ -1,15 +1,14 @@
-// The memory that this host's unpaged guests may yet take: their RAM, less what they hold. They
-// take it faster than paged guests can swap out, so none of it is lent. It belongs to the control
-// loop.
+// Follows the memory that this host's unpaged guests may yet take, and publishes it, so that none
+// of it is lent: see host/pager/untouched_ram.h. It belongs to the control loop.
 //
-// A launcher announces its guest before QEMU starts, and waits until the loans are repaid. From
-// then on, and for guests that began under an earlier daemon, the census is repeated while there is
-// one.
+// A launcher announces its guest before QEMU starts, and waits until the loans are repaid. The
+// census, which is repeated every second, finds any other.
 #pragma once
 
 #include <map>
 
 #include "host/daemon/qemu_census.h"
+#include "host/pager/untouched_ram.h"
 #include "host/swap/client_process.h"
 
 namespace tierswap {
@@ -18,26 +17,31 @@ class UnpagedDemand {
  public:
   UnpagedDemand(Loop& loop, QemuCensus& census);
 
-  // That of this process's daemon. Any thread may call it.
-  static uint64_t bytes();
-
-  // It counts at once, and until the launcher has become a QEMU or has ended. It may be repeated.
+  // It counts at once, and until the launcher's process has ended. It may be repeated.
   void announce(const ClientProcess& launcher, uint64_t ram_bytes);
+  // Whether that guest may start, given a status from after its announcement. It is `unreachable`
+  // while loans are being repaid, and `no_space` once that has stalled and its RAM does not fit.
+  Result<> check_repaid(const ClientProcess& launcher, const pb::ShardStatus& shard);
 
  private:
   struct Start {
     ClientProcess launcher;
     uint64_t ram_bytes;
+    UntouchedRam at_first;
+    Time last_progress;
+    uint64_t least_owed_bytes = UINT64_MAX;
   };
 
+  bool fits_as_it_is(const Start& start) const;
   void publish() const;
+  Task<Result<>> measure_all();
   Task<> follow_loop();
 
   Loop& loop_;
   QemuCensus& census_;
   std::map<pid_t, Start> starts_;
-  std::map<pid_t, uint64_t> untouched_bytes_;  // Of the unpaged guests in the last census.
-  Signal announced_;
+  std::map<pid_t, UntouchedRam> measured_;
+  Time expiry_ = Time::min();  // Of those measurements.
   Scope tasks_;
 };
 

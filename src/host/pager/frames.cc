@@ -106,7 +106,10 @@ void Frames::cancel_fetching(PageNo page) { states_[page] = PageState::absent; }
 // arriving or leaving hold frames, but may not be present.
 bool Frames::try_take_frame(int64_t reserve) {
   if (try_take_vacant(reserve)) return true;
-  if (reserve == 0 && overdraft_ == 0 && !memory_.can_evict()) allow_overdraft();
+  if (reserve == 0 && overdraft_ == 0 && spare_ > 0) {
+    allow_overdraft(spare_);
+    spare_ -= overdraft_;
+  }
   if (reserve == 0 && overdraft_ > 0) {
     --overdraft_;
     --vacant_;
@@ -118,9 +121,14 @@ bool Frames::try_take_frame(int64_t reserve) {
   return true;
 }
 
+void Frames::set_spare(int64_t frames) {
+  overdraft_ = std::min(overdraft_, frames);
+  spare_ = frames - overdraft_;
+}
+
 // Many callers share the frames, and none may get enough. So each round doubles the excess.
-void Frames::allow_overdraft() {
-  overdraft_ = std::max<int64_t>(tuning::kMinOverdraftFrames, -vacant_);
+void Frames::allow_overdraft(int64_t most) {
+  overdraft_ = std::min(std::max<int64_t>(tuning::kMinOverdraftFrames, -vacant_), most);
   allowed_excess_ = overdraft_ - vacant_;
 }
 

@@ -90,10 +90,12 @@ class Frames {
   void cancel_fetching(PageNo page);
   // For a fetching page. It succeeds if more than `reserve` frames are vacant. A guest above its
   // limit also gets one frame back for every two that it gives up, so it runs while it shrinks.
-  // One whose pages cannot be evicted at all gets a frame for each fault.
+  // One whose pages cannot be evicted at all gets a frame for each fault, while there are spare
+  // ones.
   bool try_take_frame(int64_t reserve);
+  void set_spare(int64_t frames);  // How many more such a guest may take beyond its limit.
   // For a guest whose frames are all pinned. Its next faults get frames beyond its limit.
-  void allow_overdraft();
+  void allow_overdraft(int64_t most = INT64_MAX);
   // How far beyond, at most. Zero once it is within its limit again.
   int64_t allowed_excess() const { return allowed_excess_; }
   void return_frame() { ++vacant_; }
@@ -181,6 +183,7 @@ class Frames {
   std::vector<bool> is_in_cold_;
   uint32_t expected_hot_ = 0;
   int64_t allowed_excess_ = 0;
+  int64_t spare_ = 0;           // Beyond the overdraft.
   int64_t overdraft_ = 0;       // The frames that it may still take.
   int64_t shrink_credits_ = 0;  // Frames lost while above the limit, less two for each one gained.
 };

@@ -76,6 +76,7 @@ void LimitKeeper::measure(MemoryShare& share, Duration elapsed) {
   // A debt that has lasted a round is too small to start evictions, so it comes out of the
   // headroom.
   vacant_at_last_repayment_ = 0;
+  if (!memory_.can_evict()) frames_.set_spare(membership_->unclaimed_pages());
   repay();
   share.limit = limit();
   const auto deficit = std::max<int64_t>(share.entitlement - frames_.limit(), 0);

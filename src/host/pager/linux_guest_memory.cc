@@ -125,6 +125,7 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
     if (const Result<> mapped = memory->map_versions(fds[attach::kVersions]); !mapped)
       return fail(mapped);
   }
+  if (const Result<> placing = memory->start_placing(); !placing) return fail(placing);
   if (!memory->huge_pages_.can_split() || !memory->holder_.works())
     return fail(Code::unreachable, "the host daemon cannot make a pipe");
   if (const Result<> whole = memory->huge_pages_.finish_collapse(); !whole) return fail(whole);
@@ -145,6 +146,16 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
   memory->set_limits(limits);
   return memory;
 }
+
+Result<> LinuxGuestMemory::start_placing() {
+  if (nodes_allowed_here().count() <= 1) return {};
+  Result<Mapping> ram = Mapping::without_huge_pages(memory_, pages() * kPageSize);
+  if (!ram) return fail(Code::unreachable, ram.error().message);
+  placer_.emplace(std::move(*ram), versions_, state().placement, process_);
+  return {};
+}
+
+pid_t LinuxGuestMemory::process() const { return process_of(link_); }
 
 Result<> LinuxGuestMemory::map_versions(const Fd& file) {
   Result<GuardedMapping> mapped = map_notes(file, attach::versions_bytes(pages()));
@@ -222,7 +233,7 @@ bool LinuxGuestMemory::try_release() {
   for (PageNo first = 0; first < pages(); first += 64) {
     if (word(&Flags::saved, first) != 0) return false;
   }
-  if (!check_notes()) return false;
+  if (!check_notes() || (placer_ && !placer_->hand_back())) return false;
   unprotect({0, pages()});
   attach::send_notice(link_.socket, attach::Notice{attach::Notice::Kind::released});
   return true;
@@ -256,6 +267,7 @@ LinuxGuestMemory::LinuxGuestMemory(Link link, std::string name, std::unique_ptr<
 // If the guest has exited, closing the memfd frees all its memory, which can take seconds. The
 // reaper goes on until this thread has got a core, and the memory that it needs to start.
 LinuxGuestMemory::~LinuxGuestMemory() {
+  placer_.reset();  // Its mapping must not be the last hold on the file.
   try {
     std::thread([ram = std::move(ram_)] {}).detach();
   } catch (const std::system_error&) {  // At a limit on threads, it has been closed here.
@@ -403,6 +415,9 @@ std::optional<std::vector<PageRange>> LinuxGuestMemory::present_by_flags() const
 
 Result<> LinuxGuestMemory::fill(PageNo first, ByteView contents, bool is_protected) {
   const PageRange pages{first, static_cast<uint32_t>(contents.size() / kPageSize)};
+  const Result<NodePolicy> policy =
+      placer_ ? placer_->place(pages, NodeRoom::for_next(pages.count)) : NodePolicy();
+  if (!policy) return fail(policy);
   set_may_be_present(pages, true);
   // A punch that is under way may rely on the last hole of a range.
   for_each_part(pages, [this](PageRange part) {
@@ -412,8 +427,7 @@ Result<> LinuxGuestMemory::fill(PageNo first, ByteView contents, bool is_protect
   if (Result<> whole = check_notes(); !whole) return whole;
   is_protected ? remapper_.before_protecting(pages) : remapper_.before_unprotecting(pages);
   announce(pages);
-  // A loan may be more than those nodes have, and Linux kills a process for a strict policy.
-  const ThreadPolicy confined(ThreadPolicy::Kind::prefer_any, cpuset_.confining_nodes());
+  const ThreadPolicy placed(policy->kind, policy->nodes);
   std::pair<PageNo, int> last_stray{first, 0};
   Result<> copied = faults_.copy(first, contents, is_protected, [this, &last_stray](PageNo page) {
     if (last_stray.first != page) last_stray = {page, 0};

@@ -20,8 +20,8 @@
 #include "host/pager/bulk_faults.h"
 #include "host/pager/fault_thread.h"
 #include "host/pager/guarded_mapping.h"
-#include "host/pager/guest_cpuset.h"
 #include "host/pager/linux_huge_pages.h"
+#include "host/pager/page_placer.h"
 #include "host/pager/page_use.h"
 #include "host/pager/pager.h"
 #include "host/pager/pin_finder.h"
@@ -109,6 +109,8 @@ class LinuxGuestMemory final : public GuestMemory {
   ResidentLimits limits() const { return limits_; }
   void set_limits(ResidentLimits limits);
   bool has_attached_before() const { return has_attached_before_; }
+  pid_t process() const;
+  uint64_t spilled_pages() const { return placer_ ? placer_->spilled_pages() : 0; }
 
  private:
   // The first page of the state memfd. The flags follow it.
@@ -125,6 +127,7 @@ class LinuxGuestMemory final : public GuestMemory {
     uint64_t table_id;  // Random. A file of versions that ends with it is this guest's.
     LinuxHugePages::Note collapse;
     VersionSum version_sum;  // Only while the versions are in a file.
+    PagePlacer::Note placement;
   };
 
   using Flags = attach::PageFlags;
@@ -136,6 +139,7 @@ class LinuxGuestMemory final : public GuestMemory {
   std::atomic_ref<Version> version(PageNo page) const {
     return std::atomic_ref(versions_.as<Version>()[page]);
   }
+  Result<> start_placing();
   Result<> map_versions(const Fd& file);
   void for_each_saved(const std::function<void(PageNo)>& visit) const;
   auto saved_flags() const {
@@ -170,7 +174,7 @@ class LinuxGuestMemory final : public GuestMemory {
   Fd process_;  // The guest's folder in /proc.
   PageUse use_{PageUse::Files::of(process_), faults_.address(), faults_.pages()};
   BulkFaults bulk_faults_{process_};
-  GuestCpuset cpuset_{process_};
+  std::optional<PagePlacer> placer_;  // Only on a machine with several NUMA nodes.
   LinuxHugePages huge_pages_;
   PageHolder holder_{memory_};
   // Held from finding that a range is in small pages until a hole in it keeps it so.

@@ -10,7 +10,6 @@
 
 #include "base/deferred.h"
 #include "base/size.h"
-#include "host/pager/guest_nodes.h"
 #include "host/pager/guest_terms.h"
 #include "host/pager/hot_pages.h"
 #include "host/pager/linux_guest_memory.h"
@@ -18,39 +17,13 @@
 #include "host/pager/released_ram.h"
 #include "host/pager/stopped_guest.h"
 #include "host/pager/tuning.h"
-#include "host/swap/cgroups.h"
+#include "host/pager/untouched_ram.h"
 #include "host/swap/tuning.h"
 #include "io/linux/unix_listener.h"
 #include "io/signal.h"
 
 namespace tierswap {
 namespace {
-
-EnclosureFinder enclosures_of(pid_t process, const Fd& memory, uint64_t bytes) {
-  const auto nodes = std::make_shared<GuestNodes>(process, memory, bytes);
-  return [process, nodes] {
-    Result<std::vector<Enclosure>> all = nodes->enclosures();
-    if (!all) return all;
-    Result<std::vector<Enclosure>> cgroups = cgroup_limits_of(process);
-    if (!all->empty() && failed_with(cgroups, Code::not_found)) return all;  // As under version 1.
-    if (cgroups) cgroups->insert(cgroups->end(), all->begin(), all->end());
-    return cgroups;
-  };
-}
-
-// What the released guests within each enclosure have yet to touch, by its name.
-std::map<std::string, int64_t> promised_to_released(const std::filesystem::path& socket_folder) {
-  std::map<std::string, int64_t> pages;
-  for (const ReleasedRam& ram : find_released_ram(socket_folder)) {
-    const Fd memory(::open(ram.file.c_str(), O_RDWR | O_CLOEXEC));
-    const EnclosureFinder finder = enclosures_of(ram.process, memory, ram.bytes);
-    for (const Enclosure& one : finder().value_or(std::vector<Enclosure>()))
-      pages[one.name] += one.part_of(ram.untouched_pages);
-  }
-  return pages;
-}
-
-bool is_cgroup(const Enclosure& enclosure) { return enclosure.name.starts_with('/'); }
 
 bool is_hung_up(const Fd& socket) {
   pollfd state{.fd = socket.get()};
@@ -141,7 +114,10 @@ class Endpoint final : public MemoryEndpoint {
                                   ? guest_->memory.pages()
                                   : minimum_of(guest_->memory, *wanted, changes.quota_bytes());
       if (const Result<> fits = reservation_.check(minimum); !fits) co_return fits;
-      if (const Result<> fits = check_enclosures(minimum); !fits) co_return fits;
+      if (const Result<> fits = check_cgroups(guest_->memory, minimum); !fits) co_return fits;
+      if (paging == Paging::ending) {
+        if (const Result<> fits = check_cpuset(*guest_); !fits) co_return fits;
+      }
       reserve(std::max(minimum, minimum_of(guest_->memory)));
     }
     // A crash may leave the old quota or the new one. The higher entitlement works with both.
@@ -172,8 +148,12 @@ class Endpoint final : public MemoryEndpoint {
     return guest_ != nullptr ? in_force(guest_->memory).entitlement * kPageSize : 0;
   }
   pb::GuestMemoryStatus status() const override {
-    if (guest_ != nullptr) return guest_->pager.status();
     pb::GuestMemoryStatus status;
+    if (guest_ != nullptr) {
+      status = guest_->pager.status();
+      status.set_spilled_bytes(guest_->memory.spilled_pages() * kPageSize);
+      return status;
+    }
     status.set_is_released(is_released());
     status.set_was_refused(was_refused_);
     return status;
@@ -198,7 +178,6 @@ class Endpoint final : public MemoryEndpoint {
     LinuxGuestMemory& memory;
     Pager pager;
     Link link;
-    EnclosureFinder enclosures;
     bool has_hung_up = false;
     bool has_all_pages = false;
     bool is_leaving = false;
@@ -220,7 +199,7 @@ class Endpoint final : public MemoryEndpoint {
   // Once released, it takes what it has yet to touch at once. So borrowers must have given that up.
   Task<> unpage(Guest& guest) {
     co_await guest.pager.bring_all_back();
-    while (guest.memory.noted_limit() < guest.memory.pages())
+    while (guest.memory.noted_limit() < guest.memory.pages() || !check_cpuset(guest))
       co_await loop_.sleep(tuning::kGrantInterval);
     guest.has_all_pages = true;
     changed_.notify();
@@ -233,13 +212,11 @@ class Endpoint final : public MemoryEndpoint {
   }
 
   // Returns whether the guest is to be released.
-  Task<bool> page(LinuxGuestMemory::Link link, LinuxGuestMemory& memory, Link kind,
-                  EnclosureFinder finder) {
-    Guest guest{
-        link.socket, memory, {loop_, backend_, memory, in_force(memory), finder}, kind, finder};
+  Task<bool> page(LinuxGuestMemory::Link link, LinuxGuestMemory& memory, Link kind) {
+    const auto cgroups = std::bind_front(read_room_of_cgroups, memory.process(), socket_folder());
+    Guest guest{link.socket, memory, {loop_, backend_, memory, in_force(memory), cgroups}, kind};
     guest_ = &guest;
     const Deferred detach([this] { guest_ = nullptr; });
-    guest.pager.on_bound([this] { check_bound_nodes(); });
     std::ostringstream hot;  // Unlike an iterator, this does not throw if a read fails.
     hot << std::ifstream(hot_pages_path(path_), std::ios::binary).rdbuf();
     guest.pager.expect_hot(std::move(hot).str());
@@ -318,39 +295,23 @@ class Endpoint final : public MemoryEndpoint {
     return fits ? wanted : fail(fits);
   }
 
-  // A guest gets its minimum whatever its enclosures allow, so Linux would kill it.
-  Result<> check_enclosures(int64_t minimum) const {
-    const int64_t own = std::max<int64_t>(guest_->pager.held_pages(), minimum_of(guest_->memory));
-    if (minimum <= own) return {};
-    return check_room(guest_->enclosures().value_or(std::vector<Enclosure>()), own, minimum);
+  // A guest gets its minimum whatever its cgroups allow, so Linux would kill it.
+  Result<> check_cgroups(const LinuxGuestMemory& memory, int64_t minimum) {
+    return reservation_.check_within(read_room_of_cgroups(memory.process(), socket_folder()),
+                                     minimum);
   }
 
-  // QEMU binds its RAM only after it has been admitted.
-  void check_bound_nodes() {
-    guest_->pager.set_limits(in_force(guest_->memory));  // The budget finds its nodes.
-    std::vector<Enclosure> nodes = guest_->enclosures().value_or(std::vector<Enclosure>());
-    std::erase_if(nodes, is_cgroup);
-    const int64_t minimum = minimum_of(guest_->memory);
-    const Result<> fits = check_room(nodes, minimum, minimum);
-    if (!fits) guest_->memory.stop(fits.error());
-  }
-
-  // Each enclosure counts `own` pages for the guest already.
-  Result<> check_room(const std::vector<Enclosure>& all, int64_t own, int64_t minimum) const {
-    std::map<std::string, int64_t> released = promised_to_released(socket_folder());
-    for (const Enclosure& one : all) {
-      const int64_t spoken_for =
-          one.used + backend_.budget.unused_minimums(one.name) + released[one.name];
-      const int64_t room = std::max<int64_t>(one.part_of(own) + one.limit - spoken_for, 0);
-      if (one.part_of(minimum) <= room) continue;
-      return fail(
-          Code::conflict,
-          fmt::format("the guest of {} would need {} of memory, and {} has room for {}; {} first",
-                      name(), format_size(one.part_of(minimum) * kPageSize), one.name,
-                      format_size(room * kPageSize),
-                      is_cgroup(one) ? "raise that cgroup's limit" : "make room"));
-    }
-    return {};
+  // Once released it makes its own pages, and Linux kills it rather than leave its cpuset.
+  Result<> check_cpuset(const Guest& guest) const {
+    const Result<int64_t> room = read_room_of_cpuset(guest.memory.process(), socket_folder());
+    if (!room) return fail(Code::unreachable, room.error().message);
+    const int64_t needed = int64_t{guest.memory.pages()} - guest.pager.held_pages();
+    if (needed <= *room) return {};
+    return fail(
+        Code::conflict,
+        fmt::format("the guest of {} would need {} more on the NUMA nodes of its cpuset, "
+                    "which has room for {}; make room first",
+                    name(), format_size(needed * kPageSize), format_size(*room * kPageSize)));
   }
 
   Task<> accept_loop() {
@@ -429,8 +390,6 @@ class Endpoint final : public MemoryEndpoint {
     const HelloNote note = HelloNote::of(process, request);
     const LinuxGuestMemory::Link link{socket, watch, std::bind_front(&Endpoint::note_limit, this),
                                       process.id};
-    const EnclosureFinder finder = enclosures_of(process.id, request.descriptors[attach::kMemory],
-                                                 uint64_t{request.hello.pages} * kPageSize);
     const auto memory = LinuxGuestMemory::adopt(link, std::move(request), backend_.space.spec());
     if (!memory) co_return fail(memory);
     if (const Result<> admitted = admit(**memory, process); !admitted) co_return admitted;
@@ -445,11 +404,10 @@ class Endpoint final : public MemoryEndpoint {
     leave_hello_note(path_, note);
     const PageRange may_be_huge{0, (*memory)->pages_per_huge_page() ? (*memory)->pages() : 0};
     attach::send_notice(socket, attach::Notice{attach::Notice::Kind::admitted, may_be_huge});
-    const bool has_all_pages = co_await page(link, **memory, kind, finder);
+    const bool has_all_pages = co_await page(link, **memory, kind);
     // No page may be evicted from a guest that can find a release among its notices.
     if (has_all_pages) remove_hello_note(path_);
-    if (has_all_pages && (*memory)->try_release()) {
-      note_released_ram(socket_folder(), note);
+    if (has_all_pages && note_released_ram(socket_folder(), note) && (*memory)->try_release()) {
       note_paging(Paging::ended);
       spdlog::info("the guest of {} has all of its pages, and is paged no more", name());
     }
@@ -476,6 +434,7 @@ class Endpoint final : public MemoryEndpoint {
         Pager::admit(vm, memory.pages(), memory.limits().entitlement, pages_admitted);
     if (admitted && terms) admitted = adopt_terms(memory, *terms);
     if (admitted && !is_running) admitted = check_dram(memory);
+    if (admitted) admitted = check_cgroups(memory, is_running ? 0 : minimum_of(memory));
     was_refused_ = !admitted;
     if (admitted) {
       if (const Result<> saved = clients.set_guest(process, memory.pages()); !saved)

@@ -1,7 +1,11 @@
 #include "host/pager/numa.h"
 
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+
+#include "base/deferred.h"
+#include "io/linux/fd.h"
 
 namespace tierswap {
 namespace {
@@ -33,11 +37,26 @@ int node_at(void* address) {
   return node;
 }
 
-NodeSet nodes_bound_at(void* address) {
+NodePolicy policy_at(void* address) {
   int mode = MPOL_DEFAULT;
   NodeSet nodes;
   ::syscall(SYS_get_mempolicy, &mode, &nodes, kMaskLength, address, long{MPOL_F_ADDR});
-  return (mode & ~MPOL_MODE_FLAGS) == MPOL_BIND ? nodes : NodeSet();
+  return {static_cast<NodePolicy::Kind>(mode & ~MPOL_MODE_FLAGS), nodes};
+}
+
+// A copy of the mapping is used, since each call would split the original for good. Linux tells the
+// file only of a change to that copy's own policy, which is none at first.
+Result<> set_file_policy(std::span<char> bytes, const NodePolicy& policy) {
+  void* const copy = ::mremap(bytes.data(), 0, bytes.size(), MREMAP_MAYMOVE);
+  if (copy == MAP_FAILED) return fail_errno("cannot map memory to change its NUMA policy");
+  const Deferred unmap([&] { ::munmap(copy, bytes.size()); });
+  const auto set = [&](const NodePolicy& to) {
+    return ::syscall(SYS_mbind, copy, bytes.size(), static_cast<long>(to.kind), &to.nodes,
+                     kMaskLength, 0L) == 0;
+  };
+  if ((policy.kind != NodePolicy::Kind::none || set({NodePolicy::Kind::local})) && set(policy))
+    return {};
+  return fail_errno("cannot change a NUMA policy");
 }
 
 bool can_drain_every_core() { return move_no_pages(nullptr); }

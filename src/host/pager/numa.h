@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <span>
 
+#include "base/result.h"
+
 namespace tierswap {
 
 using NodeSet = std::bitset<1024>;  // As many as Linux can have.
@@ -14,9 +16,28 @@ using NodeSet = std::bitset<1024>;  // As many as Linux can have.
 // Empty for a node that is not known.
 inline NodeSet only(int node) { return node < 0 ? NodeSet() : NodeSet().set(node); }
 
-NodeSet nodes_allowed_here();           // By this thread's cpuset. Empty if the kernel has no NUMA.
-int node_at(void* address);             // Negative if no page is mapped there.
-NodeSet nodes_bound_at(void* address);  // Empty unless the policy there is MPOL_BIND.
+NodeSet nodes_allowed_here();  // By this thread's cpuset. Empty if the kernel has no NUMA.
+int node_at(void* address);    // Negative if no page is mapped there.
+
+struct NodePolicy {
+  enum class Kind : uint8_t {
+    none = MPOL_DEFAULT,
+    prefer = MPOL_PREFERRED,
+    bind = MPOL_BIND,
+    interleave = MPOL_INTERLEAVE,
+    local = MPOL_LOCAL,
+    prefer_any = MPOL_PREFERRED_MANY
+  };
+
+  bool operator==(const NodePolicy&) const = default;
+
+  Kind kind = Kind::none;
+  NodeSet nodes;
+};
+
+// Both are for a shared mapping, and concern that part of its file. They move no page.
+NodePolicy policy_at(void* address);
+Result<> set_file_policy(std::span<char> bytes, const NodePolicy& policy);
 
 bool can_drain_every_core();
 // Has each core let go of the pages that it has lately added or used, and waits for all of them.
@@ -30,11 +51,7 @@ bool move_to_new_frames(std::span<char> bytes);
 // policy of its own. With no nodes it does nothing.
 class ThreadPolicy {
  public:
-  enum class Kind : uint8_t {
-    bind = MPOL_BIND,
-    prefer = MPOL_PREFERRED,
-    prefer_any = MPOL_PREFERRED_MANY
-  };
+  using Kind = NodePolicy::Kind;
 
   ThreadPolicy(Kind kind, const NodeSet& nodes);
   ThreadPolicy(const ThreadPolicy&) = delete;

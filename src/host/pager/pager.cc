@@ -48,8 +48,6 @@ class Pager::Parts {
     if (limit_keeper_) limit_keeper_->set_limits(limits);
   }
 
-  void on_bound(Callback check) { on_bound_ = std::move(check); }
-
   uint32_t held_pages() const { return frames_.held(); }
   pb::GuestMemoryStatus status() const {
     pb::GuestMemoryStatus status =
@@ -115,7 +113,6 @@ class Pager::Parts {
     memory_.wake({0, memory_.pages()});
     for (;;) {
       const PageRange pages = co_await memory_.next_free();
-      if (pages.first == memory_.pages()) on_bound_();
       for (PageRange slice{pages.first, 0}; slice.end() < pages.end();) {
         slice = {slice.end(), std::min(pages.end() - slice.end(), tuning::kGuestFreeSlicePages)};
         co_await free(slice);
@@ -319,7 +316,6 @@ class Pager::Parts {
   Deferred<Callback> on_detached_{[this] { backend_.cache.note_detached(); }};
   ResidentLimits limits_;
   EnclosureFinder finder_;
-  Callback on_bound_ = [] {};
   bool has_faulted_ = false;
   Signal stirred_{loop_};  // It may have faulted, or be over its limit.
   // Until it knows what the guest holds.
@@ -381,8 +377,6 @@ Pager::~Pager() = default;
 bool Pager::try_stop() { return parts_->try_stop(); }
 
 void Pager::set_limits(ResidentLimits limits) { parts_->set_limits(limits); }
-
-void Pager::on_bound(Callback check) { parts_->on_bound(std::move(check)); }
 
 uint32_t Pager::held_pages() const { return parts_->held_pages(); }
 

@@ -48,9 +48,6 @@ class Pager {
   // Also call it after a change of the quota. A guest above its new limit shrinks while it runs.
   void set_limits(ResidentLimits limits);
 
-  // It is called when the guest says that it has bound memory to NUMA nodes, and waits.
-  void on_bound(Callback check);
-
   uint32_t held_pages() const;
   pb::GuestMemoryStatus status() const;
   // See hot_pages.h. The answer is empty if the pager is destroyed first.

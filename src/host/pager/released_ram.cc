@@ -7,6 +7,7 @@
 
 #include <sstream>
 
+#include "host/swap/kernel_file.h"
 #include "io/linux/folder.h"
 
 namespace tierswap {
@@ -17,53 +18,64 @@ namespace fs = std::filesystem;
 // A note is an empty file, named by the process, its descriptor and the memfd's inode.
 constexpr const char* kNotesFolder = "released";
 
-std::vector<fs::path> files_in(const fs::path& folder) {
-  return list_folder(folder).value_or(std::vector<fs::path>());
+Result<std::vector<fs::path>> files_in(const fs::path& folder) {
+  Result<std::vector<fs::path>> files = list_folder(folder);
+  return failed_with(files, Code::not_found) ? std::vector<fs::path>() : std::move(files);
 }
 
-std::optional<struct stat> status_if_it_is(const fs::path& descriptor, uint64_t inode) {
+// It fails with `not_found` if the descriptor is gone, or is of another file.
+Result<struct stat> status_if_it_is(const fs::path& descriptor, uint64_t inode) {
   struct stat about{};
-  const bool is_it = may_be_part_of_hello(descriptor) && ::stat(descriptor.c_str(), &about) == 0 &&
-                     S_ISREG(about.st_mode) && about.st_ino == inode;
-  return is_it ? std::optional(about) : std::nullopt;
+  errno = 0;
+  if (may_be_part_of_hello(descriptor) && ::stat(descriptor.c_str(), &about) == 0 &&
+      S_ISREG(about.st_mode) && about.st_ino == inode)
+    return about;
+  if (errno == 0 || means_absent(errno)) return fail(Code::not_found);
+  return fail_errno("cannot look at " + descriptor.string());
 }
 
 }  // namespace
 
-void note_released_ram(const fs::path& socket_folder, const HelloNote& guest) {
+Result<> note_released_ram(const fs::path& socket_folder, const HelloNote& guest) {
   const uint64_t inode = guest.files[attach::kMemory].inode;
   const fs::path folder = socket_folder / kNotesFolder;
   ::mkdir(folder.c_str(), 0700);
-  for (const fs::path& descriptor : files_in(fmt::format("/proc/{}/fd", guest.process.id))) {
+  const fs::path descriptors = fmt::format("/proc/{}/fd", guest.process.id);
+  const auto all =
+      ::access(descriptors.c_str(), R_OK) == 0 ? files_in(descriptors) : std::vector<fs::path>();
+  if (!all) return fail(all);
+  for (const fs::path& descriptor : *all) {
     if (!status_if_it_is(descriptor, inode)) continue;
     const fs::path note =
         folder / fmt::format("{}.{}.{}", guest.process.id, descriptor.filename().string(), inode);
-    if (Fd(::open(note.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600))) return;
+    if (Fd(::open(note.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600))) return {};
+    return fail_errno("cannot write " + note.string());
   }
   spdlog::warn(
       "the RAM that {} has yet to touch cannot be followed, so it counts as free; run the daemon "
       "as the guest's user, or with CAP_SYS_PTRACE",
       guest.process.name());
+  return {};
 }
 
-std::vector<ReleasedRam> find_released_ram(const fs::path& socket_folder) {
+Result<std::vector<ReleasedRam>> find_released_ram(const fs::path& socket_folder) {
+  const Result<std::vector<fs::path>> notes = files_in(socket_folder / kNotesFolder);
+  if (!notes) return fail(notes);
   std::vector<ReleasedRam> found;
-  for (const fs::path& note : files_in(socket_folder / kNotesFolder)) {
-    ReleasedRam ram;
+  for (const fs::path& note : *notes) {
+    pid_t process = 0;
     int descriptor = 0;
     uint64_t inode = 0;
     char dot = 0;
-    std::istringstream(note.filename()) >> ram.process >> dot >> descriptor >> dot >> inode;
-    ram.file = fmt::format("/proc/{}/fd/{}", ram.process, descriptor);
-    const std::optional<struct stat> about = status_if_it_is(ram.file, inode);
-    if (!about) {
+    std::istringstream(note.filename()) >> process >> dot >> descriptor >> dot >> inode;
+    const auto about = status_if_it_is(fmt::format("/proc/{}/fd/{}", process, descriptor), inode);
+    if (failed_with(about, Code::not_found)) {
       ::unlink(note.c_str());
       continue;
     }
-    ram.bytes = about->st_size;
-    const uint64_t touched = std::min<uint64_t>(about->st_blocks * kSectorSize, ram.bytes);
-    ram.untouched_pages = static_cast<int64_t>((ram.bytes - touched) / kPageSize);
-    found.push_back(std::move(ram));
+    if (!about) return fail(about);
+    const int64_t untouched = about->st_size - about->st_blocks * int64_t{kSectorSize};
+    found.push_back({process, std::max<int64_t>(untouched, 0) / int64_t{kPageSize}});
   }
   return found;
 }

@@ -14,14 +14,12 @@ namespace tierswap {
 
 struct ReleasedRam {
   pid_t process = 0;
-  std::filesystem::path file;
-  uint64_t bytes = 0;
   int64_t untouched_pages = 0;
 };
 
-// Call it before the guest's reservation ends.
-void note_released_ram(const std::filesystem::path& socket_folder, const HelloNote& guest);
+// Call it before the guest is released, which must wait if it fails.
+Result<> note_released_ram(const std::filesystem::path& socket_folder, const HelloNote& guest);
 // It removes the notes of guests that have ended. It takes some microseconds each, and never waits.
-std::vector<ReleasedRam> find_released_ram(const std::filesystem::path& socket_folder);
+Result<std::vector<ReleasedRam>> find_released_ram(const std::filesystem::path& socket_folder);
 
 }  // namespace tierswap

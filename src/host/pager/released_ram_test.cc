@@ -14,15 +14,15 @@ TEST(ReleasedRamTest, CountsWhatIsUntouchedUntilItsGuestLetsGo) {
   attach::Request request;
   request.descriptors.push_back(create_memfd("guest", 100 * kPageSize).value());
   const int descriptor = request.descriptors[0].get();
-  note_released_ram(folder / "", HelloNote::of({.id = ::getpid()}, request));
+  ASSERT_TRUE(note_released_ram(folder / "", HelloNote::of({.id = ::getpid()}, request)));
   ASSERT_EQ(::fallocate(descriptor, 0, 0, 30 * kPageSize), 0);
-  const std::vector<ReleasedRam> found = find_released_ram(folder / "");
+  const std::vector<ReleasedRam> found = find_released_ram(folder / "").value();
   ASSERT_EQ(found.size(), 1);
   EXPECT_EQ(found[0].untouched_pages, 70);
 
   const Fd other = create_memfd("guest", 100 * kPageSize).value();
   ASSERT_EQ(::dup2(other.get(), descriptor), descriptor);
-  EXPECT_TRUE(find_released_ram(folder / "").empty());
+  EXPECT_TRUE(find_released_ram(folder / "").value().empty());
   EXPECT_TRUE(std::filesystem::is_empty(folder / "released"));
 }
 

@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <charconv>
-#include <fstream>
+#include <sstream>
 
 #include "base/limits.h"
+#include "host/swap/kernel_file.h"
 #include "host/swap/tuning.h"
 
 namespace tierswap {
@@ -37,14 +38,15 @@ const Names kVersion2{"::/",
 // The rest of the first line that begins with `key`, after any number. It is `not_found` if there
 // is no such line or file.
 Result<std::string> line_in(const fs::path& path, std::string_view key = {}) {
-  std::ifstream file(path);
-  if (!file && errno == ENOENT) return fail(Code::not_found);
+  const Result<std::string> text = read_kernel_file(path);
+  if (!text) return text;
+  std::istringstream file(*text);
   for (std::string line; std::getline(file, line);) {
     const size_t start = key.empty() ? 0 : line.find_first_not_of("0123456789");
     if (start <= line.size() && line.compare(start, key.size(), key) == 0)
       return line.substr(start + key.size());
   }
-  return fail(file.eof() ? Code::not_found : Code::io, "cannot read " + path.string());
+  return fail(Code::not_found, "cannot read " + path.string());
 }
 
 Result<int64_t> number_in(const fs::path& path, std::string_view key = {}) {
@@ -66,6 +68,21 @@ Result<std::vector<fs::path>> cgroups_of(pid_t process, const fs::path& root, co
     folders.push_back(folders.back() / name);
   }
   return folders;
+}
+
+struct Hierarchy {
+  const Names& names;
+  std::vector<fs::path> folders;
+};
+
+// The memory controller belongs to one version only.
+Result<Hierarchy> memory_cgroups_of(pid_t process, const fs::path& root) {
+  for (const Names* names : {&kVersion1, &kVersion2}) {
+    Result<std::vector<fs::path>> folders = cgroups_of(process, root, *names);
+    if (folders) return Hierarchy{*names, std::move(*folders)};
+    if (!failed_with(folders, Code::not_found)) return fail(folders);
+  }
+  return fail(Code::not_found);
 }
 
 // A cgroup that the memory controller does not reach has no such files.
@@ -99,14 +116,19 @@ bool is_frozen(pid_t process) {
          number_in(cgroups->back() / "cgroup.events", "frozen ").value_or(0) == 1;
 }
 
+Result<fs::path> memory_cgroup_of(pid_t process, const fs::path& root) {
+  const Result<Hierarchy> found = memory_cgroups_of(process, root);
+  if (!found) return fail(found);
+  return found->folders.empty() ? fs::path() : found->folders.back();
+}
+
 Result<std::vector<Enclosure>> cgroup_limits_of(pid_t process, const fs::path& root) {
   constexpr auto kPageBytes = static_cast<int64_t>(kPageSize);
-  // The memory controller belongs to one version only.
-  const Names& names = cgroups_of(process, root, kVersion1) ? kVersion1 : kVersion2;
-  const auto cgroups = cgroups_of(process, root, names);
-  if (!cgroups) return fail(cgroups);
+  const Result<Hierarchy> found = memory_cgroups_of(process, root);
+  if (!found) return fail(found);
+  const Names& names = found->names;
   std::vector<Enclosure> limited;
-  for (const fs::path& cgroup : *cgroups) {
+  for (const fs::path& cgroup : found->folders) {
     const Result<int64_t> limit = limit_of(cgroup, names);
     if (!limit) return fail(limit);
     if (*limit == kNoLimit) continue;

@@ -3,8 +3,10 @@
 #include <fcntl.h>
 
 #include <array>
+#include <ranges>
 
 #include "base/limits.h"
+#include "base/units.h"
 #include "io/linux/fd.h"
 
 namespace tierswap {
@@ -29,6 +31,19 @@ Result<std::string> read_kernel_file(const std::filesystem::path& path, size_t m
     text.append(part.data(), length);
   }
   return text;
+}
+
+std::string value_in_status(std::string_view status, std::string_view key) {
+  for (const auto part : std::views::split(status, '\n')) {
+    const std::string_view line(part);
+    if (line.starts_with(key) && line.substr(key.size()).starts_with(':'))
+      return std::string(line.substr(key.size() + 1));
+  }
+  return {};
+}
+
+uint64_t bytes_in_status(std::string_view status, std::string_view key) {
+  return std::strtoull(value_in_status(status, key).c_str(), nullptr, 10) * kKiB;
 }
 
 }  // namespace tierswap

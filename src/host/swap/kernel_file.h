@@ -17,4 +17,8 @@ bool means_absent(int error);
 Result<std::string> read_kernel_file(const std::filesystem::path& path,
                                      size_t most_bytes = SIZE_MAX);
 
+// The rest of a line such as "RssAnon:  1024 kB", of a process's status. Empty if there is none.
+std::string value_in_status(std::string_view status, std::string_view key);
+uint64_t bytes_in_status(std::string_view status, std::string_view key);
+
 }  // namespace tierswap

@@ -1,10 +1,10 @@
 #include "host/swap/machine_memory.h"
 
 #include <charconv>
-#include <fstream>
-#include <sstream>
+#include <cmath>
 
 #include "base/limits.h"
+#include "host/swap/kernel_file.h"
 #include "host/swap/tuning.h"
 
 namespace tierswap {
@@ -15,11 +15,8 @@ constexpr auto kPageBytes = static_cast<int64_t>(kPageSize);
 // A file with lines such as "MemFree:   1024 kB".
 class Meminfo {
  public:
-  explicit Meminfo(const std::filesystem::path& path) {
-    std::ostringstream text;
-    text << std::ifstream(path).rdbuf();
-    text_ = std::move(text).str();
-  }
+  explicit Meminfo(const std::filesystem::path& path)
+      : text_(read_kernel_file(path).value_or("")) {}
 
   int64_t pages(const std::string& key) {
     int64_t kib = 0;
@@ -28,6 +25,10 @@ class Meminfo {
     const auto read = std::from_chars(&text_[digits], text_.data() + text_.size(), kib);
     has_all_ &= read.ec == std::errc();
     return kib * static_cast<int64_t>(kKiB) / kPageBytes;
+  }
+  int64_t reclaimable_pages() {  // With those that are free.
+    return pages("MemFree") + pages("Active(file)") + pages("Inactive(file)") +
+           pages("KReclaimable");
   }
   bool has_all() const { return has_all_; }  // Of the keys that were asked for.
 
@@ -39,15 +40,18 @@ class Meminfo {
 }  // namespace
 
 int64_t MachineMemory::room() const {
-  return available - tuning::kCgroupReserveBytes / kPageBytes -
+  return available - promised - tuning::kCgroupReserveBytes / kPageBytes -
          total / tuning::kCgroupBytesPerReservedByte;
 }
 
 // Pages that the kernel has swapped out have made room, but they are owed it again. To lend that
 // room would make the kernel swap out more, and guests' pages among them.
 int64_t MachineMemory::room_for_loans() const {
-  return available - swapped - awaited - promised - tuning::kLoanReserveBytes / kPageBytes -
-         total / tuning::kMachineBytesPerLoanReserveByte;
+  const int64_t pages = available - swapped - awaited - promised -
+                        tuning::kLoanReserveBytes / kPageBytes -
+                        total / tuning::kMachineBytesPerLoanReserveByte;
+  // Nothing says which loans lie on a node, so any are called in until it has room.
+  return missing_on_nodes > 0 ? std::min(pages, -missing_on_nodes) : pages;
 }
 
 Result<MachineMemory> read_machine_memory(const std::filesystem::path& root) {
@@ -61,18 +65,25 @@ Result<MachineMemory> read_machine_memory(const std::filesystem::path& root) {
   return memory;
 }
 
-Result<MachineMemory> read_node_memory(std::span<const int> nodes,
-                                       const std::filesystem::path& root) {
-  MachineMemory memory;
+// A node's file has no MemAvailable, which leaves out the watermarks. Linux divides those by size.
+Result<std::map<int, MachineMemory>> read_node_memory(std::span<const int> nodes,
+                                                      const std::filesystem::path& root) {
+  Meminfo machine(root / "proc/meminfo");
+  const int64_t held_back = machine.reclaimable_pages() - machine.pages("MemAvailable");
+  const double share_held_back = static_cast<double>(std::max<int64_t>(held_back, 0)) /
+                                 static_cast<double>(machine.pages("MemTotal") + 1);
+  if (!machine.has_all()) return fail(Code::io, "cannot read /proc/meminfo");
+  std::map<int, MachineMemory> all;
   for (const int node : nodes) {
     const auto path = root / ("sys/devices/system/node/node" + std::to_string(node)) / "meminfo";
     Meminfo file(path);
-    memory.total += file.pages("MemTotal");
-    for (const char* key : {"MemFree", "Active(file)", "Inactive(file)"})
-      memory.available += file.pages(key);
+    MachineMemory& memory = all[node];
+    memory.total = file.pages("MemTotal");
+    const int64_t own_part = std::llround(share_held_back * static_cast<double>(memory.total));
+    memory.available = std::max<int64_t>(file.reclaimable_pages() - own_part, 0);
     if (!file.has_all()) return fail(Code::io, "cannot read " + path.string());
   }
-  return memory;
+  return all;
 }
 
 }  // namespace tierswap

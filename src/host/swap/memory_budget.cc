@@ -33,10 +33,11 @@ MemoryBudget::Membership::Membership(MemoryBudget& budget, User& user, bool retu
 
 // If they cannot be read, the last reading stands.
 void MemoryBudget::Membership::note(const Result<std::vector<Enclosure>>& found) {
+  knows_enclosures_ = found && std::ranges::all_of(*found, &Enclosure::is_complete);
   if (!found) return;
   enclosures_.clear();
   for (const Enclosure& enclosure : *found) {
-    enclosures_[enclosure.name] = enclosure;
+    enclosures_.insert(enclosure.name);
     int64_t of_others = enclosure.used;
     for (const Membership* member : budget_.within(enclosure.name))
       of_others -= member->user_.held();
@@ -49,14 +50,38 @@ void MemoryBudget::Membership::note(const Result<std::vector<Enclosure>>& found)
 Task<> MemoryBudget::Membership::follow_enclosures() {
   for (;;) {
     co_await budget_.loop_.sleep(tuning::kEnclosurePollInterval);
-    note(co_await on_worker(budget_.loop_, finder_));
+    const uint64_t departures = budget_.departures_;
+    const Result<std::vector<Enclosure>> found = co_await on_worker(budget_.loop_, finder_);
+    // It may be from before a guest was released, and lack what that has yet to touch.
+    if (departures == budget_.departures_ || !is_enclosed()) note(found);
   }
+}
+
+int64_t MemoryBudget::Membership::unclaimed_pages() const {
+  int64_t pages = budget_.room_left_for(*this);
+  if (budget_.reader_) {
+    const Result<MachineMemory> machine = budget_.reader_();
+    if (!machine || !machine->is_complete) return 0;
+    int64_t in_machine = machine->room() - machine->awaited;
+    for (const Membership* member : budget_.members_) {
+      const int64_t claim = std::max(member->user_.limit(), member->share_.minimum);
+      in_machine -= std::max<int64_t>(claim - member->user_.held(), 0);
+    }
+    pages = std::min(pages, in_machine);
+  }
+  return std::max<int64_t>(pages, 0) / std::ssize(budget_.members_);
 }
 
 // If the user's guest lives on, an Absentee takes its place before the loop's next turn.
 MemoryBudget::Membership::~Membership() {
   budget_.allowance_ -= user_.limit();
   budget_.in_force_ += overdraft_;
+  // Its pages are another's until the next reading shows that they have gone.
+  for (const std::string& enclosure : enclosures_) {
+    Room& room = budget_.rooms_.at(enclosure);
+    room = {room.for_entitlements - user_.limit(), room.for_loans - user_.limit()};
+  }
+  ++budget_.departures_;
   budget_.members_.remove(this);
   budget_.burst_.skip_next_change();
 }
@@ -99,14 +124,17 @@ bool MemoryBudget::Reservation::has_just_had(int64_t pages) const {
 }
 
 Result<> MemoryBudget::Reservation::check(int64_t pages) const {
-  const int64_t capacity =
+  if (pages <= pages_ || has_just_had(pages)) return {};
+  const Result<int64_t> present =
       budget_.present_capacity(is_set() ? Asker::running_guest : Asker::newcomer);
+  if (!present) return fail(present);
+  const int64_t capacity = *present;
   int64_t withheld = 0;  // Nothing can be evicted from a guest that is absent.
   for (const auto& [other, limit] : budget_.absent_limits_) {
     if (other != this) withheld += std::max<int64_t>(limit - other->pages_, 0);
   }
   const int64_t left = std::max<int64_t>(capacity - budget_.promised() - withheld + pages_, 0);
-  if (capacity == 0 || pages <= std::max(pages_, left) || has_just_had(pages)) return {};
+  if (capacity == 0 || pages <= left) return {};
   return fail(
       withheld > 0 && budget_.is_early() ? Code::unreachable : Code::no_space,
       fmt::format("{} needs at least {} of DRAM, and its host has {} of {} left to promise; "
@@ -116,9 +144,30 @@ Result<> MemoryBudget::Reservation::check(int64_t pages) const {
                   withheld > 0 ? "let its stopped guests continue, " : ""));
 }
 
+Result<> MemoryBudget::Reservation::check_within(const Result<std::vector<Enclosure>>& enclosures,
+                                                 int64_t pages) {
+  if (enclosures) {
+    enclosures_.clear();
+    for (const Enclosure& enclosure : *enclosures) enclosures_.insert(enclosure.name);
+  }
+  if (pages <= pages_ || has_just_had(pages)) return {};
+  if (!enclosures) return fail(Code::unreachable, enclosures.error().message);
+  for (const Enclosure& one : *enclosures) {
+    const int64_t limit = is_set() ? std::min(one.limit, one.limit_for_loans) : one.limit;
+    const int64_t room = std::max<int64_t>(limit - budget_.spoken_for(one) + pages_, 0);
+    if (pages <= room) continue;
+    return fail(Code::conflict,
+                fmt::format("{} would need {} of memory, and {} has room for {}; raise that "
+                            "cgroup's limit first",
+                            guest_, format_size(pages * kPageSize), one.name,
+                            format_size(room * kPageSize)));
+  }
+  return {};
+}
+
 void MemoryBudget::Reservation::set(int64_t pages) {
   if (pages > pages_ && !has_just_had(pages)) budget_.just_ended_.clear();
-  budget_.reserved_ += pages - std::exchange(pages_, pages);
+  pages_ = pages;
 }
 
 void MemoryBudget::Reservation::note_guest_left() {
@@ -141,7 +190,7 @@ MemoryBudget::MemoryBudget(Loop& loop, Sharing sharing, uint64_t in_force_bytes,
       sharing_(sharing),
       in_force_(static_cast<int64_t>(in_force_bytes / kPageSize)),
       save_(std::move(save)),
-      reader_(sharing == Sharing::machine ? std::move(reader) : nullptr),
+      reader_(std::move(reader)),
       changed_(loop) {
   tasks_.spawn(balancing_loop());
 }
@@ -162,11 +211,16 @@ int64_t MemoryBudget::capacity() const {
 // The machine counts absentees among its other users. Guests that began unpaged were promised
 // nothing, and may never touch their RAM. So they keep no newcomer out, but a running guest, which
 // loses nothing by a refusal, gets none of what they may take.
-int64_t MemoryBudget::present_capacity(Asker asker) const {
-  const Result<MachineMemory> machine = reader_ ? reader_() : fail(Code::not_found);
-  if (!machine) return capacity();
-  int64_t room = held() + machine->room() - machine->promised;
-  if (asker == Asker::running_guest) room -= machine->awaited;
+Result<int64_t> MemoryBudget::present_capacity(Asker asker) const {
+  if (!lends_machine()) return capacity();
+  const Result<MachineMemory> machine = reader_();
+  if (!machine) return fail(Code::unreachable, machine.error().message);
+  int64_t room = held() + machine->room();
+  if (asker == Asker::running_guest) {
+    if (!machine->is_complete)
+      return fail(Code::unreachable, "the host has yet to count its unpaged guests; try again");
+    room -= machine->awaited;
+  }
   for (const auto& [guest, limit] : absent_limits_) room += limit;
   return std::clamp<int64_t>(room, 1, capacity() > 0 ? capacity() : INT64_MAX);
 }
@@ -181,15 +235,19 @@ int64_t MemoryBudget::held() const {
 // machine cannot be read, the last reading stands.
 void MemoryBudget::read_machine() {
   const auto is_guest = [](const Membership* member) { return member->user_.is_guest(); };
-  if (!reader_ || std::ranges::none_of(members_, is_guest)) return machine_.reset();
-  if (const Result<MachineMemory> machine = reader_()) {
+  if (!lends_machine() || std::ranges::none_of(members_, is_guest)) return machine_.reset();
+  const Result<MachineMemory> machine = reader_();
+  if (machine) {
+    awaited_ = machine->awaited;
     const int64_t pages = held();
     burst_.note(loop_.now(), *machine, pages, total());
     machine_ = {pages + machine->room(), pages + machine->room_for_loans() - burst_.pages()};
   }
   // Loans that are in use stay, for to call them in would use up what room the tiers have left.
   const int64_t in_use = std::min(granted(), sum_of(&MemoryShare::needed));
-  if (swap_room_) most_loans_ = std::max(swap_room_(), in_use - sum_of(&MemoryShare::entitlement));
+  int64_t may_lend = swap_room_ ? swap_room_() : INT64_MAX;
+  if (!machine || !machine->is_complete) may_lend = 0;
+  most_loans_ = std::max(may_lend, in_use - sum_of(&MemoryShare::entitlement));
 }
 
 int64_t MemoryBudget::wanted() const {
@@ -201,7 +259,8 @@ int64_t MemoryBudget::wanted() const {
 }
 
 int64_t MemoryBudget::promised() const {
-  int64_t pages = reserved_;
+  int64_t pages = 0;
+  for (const Reservation* reservation : reservations_) pages += reservation->pages_;
   for (const Membership* member : members_) {
     if (!member->user_.is_guest()) pages += described(*member).minimum;
   }
@@ -220,11 +279,12 @@ pb::MemoryBudgetStatus MemoryBudget::status(double stall_target) {
   }
   int64_t wanted = total() + held_by_stopped_guests().value_or(0);
   if (capacity() > 0) wanted = std::min(wanted, std::max(capacity(), total()));
-  const int64_t owed = std::max<int64_t>((absentees_ > 0 ? in_force_ : granted()) - wanted, 0);
+  const int64_t owed =
+      std::max((absentees_ > 0 ? in_force_ : granted()) - wanted, owed_in_enclosures());
   pb::MemoryBudgetStatus status;
   status.set_entitled_bytes(entitled * kPageSize);
   status.set_cap_bytes(cap_ * kPageSize);
-  status.set_capacity_bytes(present_capacity() * kPageSize);
+  status.set_capacity_bytes(present_capacity().value_or(capacity()) * kPageSize);
   status.set_promised_bytes(promised() * kPageSize);
   status.set_stall_target(stall_target);
   status.set_budget_bytes(published_bytes());
@@ -329,21 +389,46 @@ std::vector<MemoryBudget::Membership*> MemoryBudget::within(const std::string& e
   return {found.begin(), found.end()};
 }
 
-int64_t MemoryBudget::unused_minimums(const std::string& enclosure) const {
-  int64_t pages = 0;
-  for (const Membership* member : within(enclosure)) {
-    MemoryShare share;
-    member->user_.describe(share);
-    const int64_t unused = std::max<int64_t>(share.minimum - member->user_.held(), 0);
-    pages += member->enclosures_.at(enclosure).part_of(unused);
+// What others use of it, and the minimums. A guest is a member only some time after its admission,
+// and its reservation knows only the enclosures that it had then.
+int64_t MemoryBudget::spoken_for(const Enclosure& enclosure) const {
+  int64_t of_others = enclosure.used;
+  int64_t of_members = 0;
+  int64_t reserved = 0;
+  for (const Membership* member : within(enclosure.name)) {
+    of_others -= member->user_.held();
+    of_members += described(*member).minimum;
   }
-  return pages;
+  for (const Reservation* reservation : reservations_) {
+    if (reservation->enclosures_.contains(enclosure.name)) reserved += reservation->pages_;
+  }
+  return std::max<int64_t>(of_others, 0) + std::max(of_members, reserved);
+}
+
+// The most in any one. They are read anew if an unpaged guest has been announced, since that waits
+// for this to be zero.
+int64_t MemoryBudget::owed_in_enclosures() {
+  const bool has_news = std::exchange(awaited_in_status_, awaited_) != awaited_;
+  int64_t owed = 0;
+  std::set<std::string> seen;
+  for (Membership* member : members_) {
+    if (std::ranges::includes(seen, member->enclosures_)) continue;
+    if (has_news) member->note(member->finder_());
+    seen.insert(member->enclosures_.begin(), member->enclosures_.end());
+    owed = std::max(owed, -room_left_for(*member));
+  }
+  return owed;
 }
 
 // What it can be granted before another user in one of its enclosures has given frames up.
 int64_t MemoryBudget::room_left_for(const Membership& member) const {
   int64_t left = INT64_MAX;
-  for (const auto& [enclosure, last_reading] : member.enclosures_) {
+  if (!member.knows_enclosures_) {
+    const MemoryShare& share = member.share_;
+    const int64_t most = member.is_enclosed() ? share.entitlement : share.minimum;
+    left = std::max<int64_t>(most - member.user_.limit(), 0);
+  }
+  for (const std::string& enclosure : member.enclosures_) {
     int64_t minimums = 0;
     int64_t entitlements = 0;
     int64_t limits = 0;

@@ -9,12 +9,14 @@
 // are within it, and nobody grows meanwhile.
 //
 // The users within an Enclosure are likewise kept within its room, as far as their minimums allow.
+// While a reading of the machine or of an enclosure fails or is incomplete, nothing new is lent.
 #pragma once
 
 #include <algorithm>
 #include <functional>
 #include <list>
 #include <map>
+#include <set>
 
 #include "base/result.h"
 #include "format/status.pb.h"
@@ -65,6 +67,8 @@ class MemoryBudget {
     // The user is about to hold up to this much beyond its limit. The published budget covers it.
     void set_overdraft(int64_t pages);
     bool is_enclosed() const { return !enclosures_.empty(); }
+    // Its part of the memory that nobody holds or has been promised, whatever the sharing.
+    int64_t unclaimed_pages() const;
 
    private:
     friend class MemoryBudget;
@@ -78,7 +82,8 @@ class MemoryBudget {
     int64_t overdraft_ = 0;
     int64_t wanted_vacant_ = 0;  // At the last measurement.
     EnclosureFinder finder_;
-    std::map<std::string, Enclosure> enclosures_;  // By name.
+    std::set<std::string> enclosures_;
+    bool knows_enclosures_ = true;  // The last reading was complete.
     Scope tasks_;
   };
 
@@ -106,13 +111,18 @@ class MemoryBudget {
   class Reservation {
    public:
     Reservation(MemoryBudget& budget, std::string guest)
-        : budget_(budget), guest_(std::move(guest)) {}
+        : budget_(budget), guest_(std::move(guest)) {
+      budget_.reservations_.insert(this);
+    }
     Reservation(const Reservation&) = delete;
-    ~Reservation() { set(0); }
+    ~Reservation() { budget_.reservations_.erase(this); }
 
     // Whether it may become this large. It is `unreachable` while that may depend on guests that
     // are about to attach again.
     Result<> check(int64_t pages) const;
+    // The same for its guest's enclosures, in which it counts from then on. Loans there are no
+    // obstacle, since they are called in.
+    Result<> check_within(const Result<std::vector<Enclosure>>& enclosures, int64_t pages);
     void set(int64_t pages);
     bool is_set() const { return pages_ > 0; }
     void note_guest_left();  // It may have exited, and a namesake may soon take its place.
@@ -122,11 +132,13 @@ class MemoryBudget {
 
    private:
     friend class Absentee;
+    friend class MemoryBudget;
     bool has_just_had(int64_t pages) const;
 
     MemoryBudget& budget_;
     std::string guest_;
     int64_t pages_ = 0;
+    std::set<std::string> enclosures_;
   };
 
   // Guests outlive the daemon, so the budget in force must too. `in_force_bytes` is the last one
@@ -142,8 +154,6 @@ class MemoryBudget {
   // since only the tiers can repay them. Quotas always have room for what exceeds an entitlement.
   void set_swap_room(std::function<int64_t()> pages) { swap_room_ = std::move(pages); }
   pb::MemoryBudgetStatus status(double stall_target);
-  // How much of their minimums the users within that enclosure have yet to take.
-  int64_t unused_minimums(const std::string& enclosure) const;
   // Whether the members cannot have their entitlements beside guests that have stayed away.
   bool lacks_what_absentees_hold() const;
 
@@ -164,7 +174,8 @@ class MemoryBudget {
   int64_t sum_of(int64_t MemoryShare::* field) const;
   int64_t capacity() const;  // Zero if there is no limit.
   // The same, or what the machine has left now if that is less.
-  int64_t present_capacity(Asker asker = Asker::newcomer) const;
+  Result<int64_t> present_capacity(Asker asker = Asker::newcomer) const;
+  bool lends_machine() const { return sharing_ == Sharing::machine && reader_; }
   int64_t held() const;
   void read_machine();
   int64_t wanted() const;  // What the members would get if they were alone, and had no cap.
@@ -178,6 +189,8 @@ class MemoryBudget {
   void put_in_force(int64_t pages);
   void update_in_force();
   std::vector<Membership*> within(const std::string& enclosure) const;
+  int64_t spoken_for(const Enclosure& enclosure) const;
+  int64_t owed_in_enclosures();
   int64_t room_left_for(const Membership& member) const;
   void bound_by_enclosures();
   std::vector<MemoryShare*> describe_all();
@@ -197,11 +210,15 @@ class MemoryBudget {
   int64_t most_loans_ = INT64_MAX;  // At the last reading.
   int64_t cap_ = 0;
   int64_t dram_ = 0;
-  int64_t reserved_ = 0;
+  std::set<const Reservation*> reservations_;
   // The guests that have left since the cap changed, or a reservation grew beyond what its guest
   // had just had: their own, and when.
   std::map<std::string, std::pair<int64_t, Time>> just_ended_;
   std::list<Membership*> members_;
+  uint64_t departures_ = 0;
+  // At the last reading of the machine, and when all enclosures were last read for a status.
+  int64_t awaited_ = 0;
+  int64_t awaited_in_status_ = 0;
   std::map<std::string, Room> rooms_;  // Of the members within each enclosure.
   uint32_t absentees_ = 0;
   std::map<const Reservation*, int64_t> absent_limits_;  // Those that are known.

@@ -10,11 +10,10 @@ import re
 import unittest
 from pathlib import Path
 
-from tests.harness.bare_guests import MIB, Domain
+from tests.harness.bare_guests import MIB
 from tests.harness.cluster import Cluster
-from tests.harness.idle_qemu import QEMU
 from tests.harness.memory_guest import PAGE, MemoryGuest, libc, map_aligned, sealed_memfd
-from tests.harness.processes import TIERSWAP, run, wait_until
+from tests.harness.processes import run, wait_until
 from tests.memory.old_kernel_test import UNIT_TESTS
 from tests.memory.pinned_store_test import WITHOUT_BTF
 
@@ -28,6 +27,13 @@ def free_bytes_on_node(node: int) -> int:
     """With the cache that Linux can drop."""
     text = Path(f"/sys/devices/system/node/node{node}/meminfo").read_text()
     return 1024 * sum(map(int, re.findall(r"(?:MemFree|ctive\(file\)):\s*(\d+)", text)))
+
+
+def node_of(address: int) -> int:
+    """Negative if no page is mapped there."""
+    node = ctypes.c_int(-1)
+    libc.syscall(SYS_MOVE_PAGES, 0, ctypes.c_long(1), ctypes.byref(ctypes.c_void_p(address)), None, ctypes.byref(node), 0)
+    return node.value
 
 
 @unittest.skipUnless(Path("/job/command").exists(), "needs the emulated machine")
@@ -51,7 +57,7 @@ class Placement(unittest.TestCase):
         self.addCleanup(run, "swapoff", swap)
         self.pass_unit_tests("VictimsPlace.InTheKernelsSwapIsNoPin")
 
-    def test_a_guest_that_is_bound_to_a_node_borrows_only_what_that_node_has(self) -> None:
+    def test_a_guest_that_is_bound_to_a_node_leaves_that_node_its_reserve(self) -> None:
         cluster = self.enterContext(Cluster(sharing="machine", etcd_nodes=1, pool_nodes=0, host_nvm="384MiB"))
         node_1 = ctypes.c_ulong(0b10)
 
@@ -69,24 +75,8 @@ class Placement(unittest.TestCase):
         self.addCleanup(guest.close)
         for page in range(guest.pages):
             guest.write(page, b"full" * (PAGE // 4))
-        self.assertTrue(32 * MIB < guest.resident_pages() * PAGE < 224 * MIB, guest.resident_pages())
-
-    def test_a_guest_whose_minimum_does_not_fit_its_node_does_not_start(self) -> None:
-        cluster = self.enterContext(Cluster(sharing="none", etcd_nodes=1, pool_nodes=0, host_nvm="256MiB"))
-        mib = free_bytes_on_node(1) // MIB * 3 // 5
-
-        def start(name: str, *bound: bool) -> Domain:
-            """Its minimum is all of its RAM, which is in equal parts."""
-            cluster.add_vm(name, size=mib * MIB, quota="24MiB")
-            words: list[object] = [TIERSWAP, "run", name, "--cluster", cluster.dir, "--resident", mib * MIB, "--", QEMU, "-m", mib // len(bound) * len(bound)]
-            for part, is_bound in enumerate(bound):
-                policy = ",host-nodes=1,policy=bind" if is_bound else ""
-                words += ["-object", f"memory-backend-ram,id=ram{part},size={mib // len(bound)}M{policy}", "-numa", f"node,memdev=ram{part}"]
-            return self.enterContext(Domain(cluster, words))
-
-        self.assertEqual(start("first", True).failure(), "")
-        self.assertIn("NUMA node 1 has room for", start("second", True).failure())
-        self.assertEqual(start("wide", True, False, False, False).failure(), "")
+        on_node_1 = sum(node_of(guest.address + page * PAGE) == 1 for page in range(guest.pages))
+        self.assertTrue(32 * MIB < on_node_1 * PAGE < 224 * MIB, on_node_1)
 
     def test_new_and_returning_pages_follow_the_guests_cpuset(self) -> None:
         cluster = self.enterContext(Cluster(sharing="none", etcd_nodes=1, pool_nodes=0))
@@ -104,9 +94,7 @@ class Placement(unittest.TestCase):
             nodes = set()
             for page in range(PAGES):
                 guest.write(page, os.urandom(PAGE))
-                address, node = ctypes.c_void_p(guest.address + page * PAGE), ctypes.c_int(-1)
-                libc.syscall(SYS_MOVE_PAGES, 0, ctypes.c_long(1), ctypes.byref(address), None, ctypes.byref(node), 0)
-                nodes.add(node.value)
+                nodes.add(node_of(guest.address + page * PAGE))
             return {node for node in nodes if node >= 0}  # A page may have left again.
 
         for _ in range(3):

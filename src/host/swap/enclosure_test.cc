@@ -46,7 +46,7 @@ struct EnclosureTest : testing::Test {
   Guest& start() {
     return guests.emplace_back(budget, [this]() -> Result<std::vector<Enclosure>> {
       if (is_unreadable) return fail(Code::io);
-      return std::vector{Enclosure{"slice", limit, held() + others, limit_for_loans, part}};
+      return std::vector{Enclosure{"slice", limit, held() + others, limit_for_loans}};
     });
   }
 
@@ -69,7 +69,6 @@ struct EnclosureTest : testing::Test {
   MemoryBudget budget{world.loop, Sharing::all};
   int64_t limit = 3500;
   int64_t limit_for_loans = INT64_MAX;
-  double part = 1;
   int64_t others = 500;
   bool is_unreadable = false;
   Guest lender{budget, {}, 20 * kEntitlement};
@@ -114,19 +113,43 @@ TEST_F(EnclosureTest, TwoGuestsDoNotBothTakeTheSameRoom) {
   EXPECT_GE(held(), 2990);
 }
 
-TEST_F(EnclosureTest, AMinimumThatIsNotYetTakenIsSpokenFor) {
+TEST_F(EnclosureTest, AMinimumThatIsNotYetTakenIsSpokenForAndALoanIsNot) {
   start();
+  world.run_for(30s);
   start().pages = 100;
-  EXPECT_EQ(budget.unused_minimums("slice"), kMinimum - 100);
-  EXPECT_EQ(budget.unused_minimums("other"), 0);
+  const std::vector slice{Enclosure{"slice", limit, held() + others}};
+  MemoryBudget::Reservation newcomer(budget, "newcomer");
+  EXPECT_TRUE(newcomer.check_within(slice, 3000 - 2 * kMinimum));
+  EXPECT_FALSE(newcomer.check_within(slice, 3000 - 2 * kMinimum + 1));
+  EXPECT_TRUE(newcomer.check_within(std::vector{Enclosure{"other", 3000, 0}}, 3000));
 }
 
-TEST_F(EnclosureTest, OnlyThePartOfItThatMustLieWithin) {
-  Guest& guest = start();
-  part = 0.2;
-  guest.membership.update();
-  guest.pages = 0;
-  EXPECT_EQ(budget.unused_minimums("slice"), kMinimum / 5);
+TEST_F(EnclosureTest, GuestsThatAreAdmittedTogetherAreNotPromisedTheSameRoom) {
+  const std::vector slice{Enclosure{"slice", limit, others}};
+  MemoryBudget::Reservation first(budget, "first");
+  MemoryBudget::Reservation second(budget, "second");
+  ASSERT_TRUE(first.check_within(slice, 2000));
+  first.set(2000);
+  EXPECT_TRUE(second.check_within(slice, 1000));
+  EXPECT_FALSE(second.check_within(slice, 1001));
+  EXPECT_TRUE(failed_with(second.check_within(fail(Code::io), 1), Code::unreachable));
+}
+
+TEST_F(EnclosureTest, NothingNewIsLentWhileItCannotBeRead) {
+  is_unreadable = true;
+  start();
+  EXPECT_EQ(most_held_in(30s), kMinimum);
+  is_unreadable = false;
+  EXPECT_EQ(most_held_in(30s), 3000);
+}
+
+TEST_F(EnclosureTest, TheRoomOfAGuestThatLeavesIsLentOnlyOnceItIsSeenToBeFree) {
+  start();
+  start();
+  world.run_for(30s);
+  others += guests.back().pages;  // As after `vm unpage`.
+  guests.pop_back();
+  EXPECT_LE(most_held_in(5s) + others, limit);
 }
 
 TEST_F(EnclosureTest, ANewGuestGetsItsEntitlementOnceABorrowerHasRepaid) {

@@ -73,9 +73,7 @@ long bind_to_nodes(void* address, size_t bytes, int mode, const unsigned long* n
   void* alias = is_ram(address) ? ::mremap(address, 0, bytes, MREMAP_MAYMOVE) : address;
   if (alias == MAP_FAILED) return -1;
   const long result = ::syscall(SYS_mbind, alias, bytes, mode, nodes, node_bits, flags);
-  if (alias == address) return result;
-  ::syscall(SYS_munmap, alias, bytes);
-  if (result == 0) note_ram_is_bound();
+  if (alias != address) ::syscall(SYS_munmap, alias, bytes);
   return result;
 }
 

@@ -39,7 +39,9 @@ bool is_named(const Qemu& qemu, const std::string& word) {
 }
 
 Result<std::vector<WatchedGuest>> find_guests(const std::vector<std::string>& words) {
-  const std::vector<Qemu> qemus = find_qemus("/proc", std::nullopt);
+  const Result<std::vector<Qemu>> listed = list_qemus("/proc", std::nullopt);
+  if (!listed) return fail(listed);
+  const std::vector<Qemu>& qemus = *listed;
   for (const std::string& word : words) {
     if (std::ranges::none_of(qemus, [&](const Qemu& qemu) { return is_named(qemu, word); })) {
       return fail(Code::not_found,

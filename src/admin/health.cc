@@ -113,6 +113,9 @@ constexpr ProblemKind kMemoryOverpromised{
     "Move VMs away, as `tierswap host advise` says, or raise the host's cap."};
 constexpr ProblemKind kThrashing{
     "THRASHING", "See `tierswap host advise`, or limit it with `tierswap vm set --swap-rate`."};
+constexpr ProblemKind kNumaSpill{
+    "NUMA_SPILL",
+    "It may run slower there. Bind guests more evenly, and then migrate or restart it."};
 constexpr ProblemKind kWriteBudgetSpent{
     "WRITE_BUDGET_SPENT",
     "Give those VMs more memory, or move one away, or raise the host's `write_budget`."};
@@ -420,6 +423,11 @@ class ProblemFinder {
       report(kMemoryOverpromised, fmt::format("its guests need at least {}, and it has {}",
                                               format_size(memory.promised_bytes()),
                                               format_size(memory.capacity_bytes())));
+    }
+    for (const pb::VmStatus& vm : shard.vms()) {
+      if (vm.memory().spilled_bytes() == 0) continue;
+      report(kNumaSpill, fmt::format("{} has had {} put outside its NUMA nodes, which were short",
+                                     vm.spec().name(), format_size(vm.memory().spilled_bytes())));
     }
     examine(shard.recent());
     examine_guests(shard);

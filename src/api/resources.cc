@@ -129,6 +129,7 @@ Json vm_json(const pb::VmStatus& vm) {
           {"resident_bytes", vm.memory().held_bytes()},
           {"working_set_bytes", vm.memory().working_set_bytes()},
           {"streamed_bytes", vm.memory().streamed_bytes()},
+          {"spilled_bytes", vm.memory().spilled_bytes()},
           {"huge_bytes", vm.memory().huge_bytes()},
           {"why_no_huge_pages", vm.memory().why_no_huge_pages()},
           {"used_bytes", (vm.local_pages() + vm.pool_pages()) * kPageSize},

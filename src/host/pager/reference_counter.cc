@@ -50,19 +50,22 @@ Result<ReferenceCounter> ReferenceCounter::load() {
 }
 
 // A later kernel may count in another way. So a page must show exactly the one reference that it is
-// given, both with and without a mapping. Any one page may have a passing reference too.
+// given, with no mapping, one, and two. Any one page may have a passing reference too.
 Result<> ReferenceCounter::try_out() const {
   constexpr uint64_t kBytes = tuning::kListedPagesPerCore * kPageSize;
-  for (const int advice : {MADV_NORMAL, MADV_DONTNEED}) {
+  for (const int mapped : {0, 1, 2}) {
     const Result<Fd> file = create_memfd("tierswap-trial", kBytes);
     if (!file) return cannot("make a memfd");
-    const Result<Mapping> alias = Mapping::without_huge_pages(*file, kBytes);
-    const PageHolder holder(*file);
-    if (!alias || !holder.works() ||
-        ::madvise(alias->as<char>(), kBytes, MADV_POPULATE_WRITE) != 0 ||
-        ::madvise(alias->as<char>(), kBytes, advice) != 0) {
-      return cannot("map and hold a page");
+    std::vector<Mapping> aliases;
+    while (aliases.size() < 2) {
+      Result<Mapping> alias = Mapping::without_huge_pages(*file, kBytes);
+      if (!alias || ::madvise(alias->as<char>(), kBytes, MADV_POPULATE_WRITE) != 0)
+        return cannot("map a page");
+      aliases.push_back(std::move(*alias));
     }
+    aliases.resize(mapped);
+    const PageHolder holder(*file);
+    if (!holder.works()) return cannot("hold a page");
     const auto counts_right = [&](PageNo page) {
       std::optional<int> held;
       return others(*file, page) == 0 &&

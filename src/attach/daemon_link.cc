@@ -9,9 +9,8 @@
 #include <sys/syscall.h>
 #include <sys/un.h>
 
-#include <csignal>
+#include "attach/quiet_thread.h"
 #include "attach/tuning.h"
-#include "base/deferred.h"
 
 namespace tierswap {
 namespace {
@@ -40,18 +39,9 @@ Result<std::unique_ptr<DaemonLink>> DaemonLink::open(Options options) {
   }
   if (!admitted) return fail(admitted);
 
-  // Block all signals in the new thread. A handler might touch the paged memory, and a fault there
-  // would deadlock the one thread that can reconnect.
-  sigset_t all;
-  sigset_t before;
-  ::sigfillset(&all);
-  ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  const Deferred unblock([&] { ::pthread_sigmask(SIG_SETMASK, &before, nullptr); });
-  try {
-    link->thread_ = std::thread(&DaemonLink::reconnect_loop, link.get());
-  } catch (const std::system_error& error) {
-    return fail_errno("paged memory needs one more thread", error.code().value());
-  }
+  Result<std::jthread> thread = start_quiet_thread([&own = *link] { own.reconnect_loop(); });
+  if (!thread) return fail(thread);
+  link->thread_ = std::move(*thread);
   return link;
 }
 

@@ -55,7 +55,7 @@ class DaemonLink {
   std::optional<PageRange> freeing_;
   std::condition_variable freed_;
 
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 }  // namespace tierswap

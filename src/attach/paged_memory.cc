@@ -10,6 +10,7 @@
 #include <atomic>
 
 #include "attach/daemon_link.h"
+#include "attach/ram_lease.h"
 #include "attach/tell_user.h"
 #include "attach/userfaultfd.h"
 
@@ -24,6 +25,7 @@ struct SharedFile {
 Result<SharedFile> share(const char* name, uint64_t bytes, void* address) {
   Result<Fd> fd = create_memfd(name, bytes);
   if (!fd) return fail(fd);
+  *fd = make_leasable(std::move(*fd));
   Result<Mapping> mapping = Mapping::without_huge_pages(*fd, bytes, address);
   if (!mapping) return fail(mapping);
   return SharedFile{std::move(*fd), std::move(*mapping)};
@@ -71,12 +73,14 @@ struct PagedMemory::Parts {
   Fd pager_state;
   Fd versions;
   std::atomic<bool> is_released = false;
+  std::optional<RamLease> lease;
   std::unique_ptr<DaemonLink> link;
 
   // The mapping must go before the userfaultfd, without which its holes would read as zeros. The
   // daemon's copy of that can still change whatever is registered at those addresses later.
   ~Parts() {
     link.reset();
+    lease.reset();
     memory.mapping.retire();
   }
 
@@ -87,7 +91,7 @@ struct PagedMemory::Parts {
     if (Result<> placed = place_by_own_policy(memory.mapping); !placed) return placed;
     auto registered = register_faults(memory.mapping, options.kernel_faults);
     if (!registered) return fail(registered);
-    faults = std::move(*registered);
+    lease.emplace(memory.fd, faults.emplace(std::move(*registered)));
     auto blank = create_memfd("tierswap-pager-state", attach::pager_state_bytes(pages));
     if (!blank) return fail(blank);
     pager_state = std::move(*blank);
@@ -125,6 +129,7 @@ Result<std::unique_ptr<PagedMemory>> PagedMemory::attach(Options options) {
       .on_release =
           [&own = *parts] {
             own.is_released = true;
+            own.lease.reset();
             own.faults.reset();
           },
       .waits_for_daemon = options.waits_for_daemon,

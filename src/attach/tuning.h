@@ -10,6 +10,9 @@ namespace tierswap::tuning {
 // Between attempts to reach a restarting daemon. It is short because the guest's faults wait.
 constexpr int kGuestReconnectDelayMs = 10;
 
+// Whoever opens the RAM's file waits this long. Linux's own limit for that is at least a second.
+constexpr Duration kLeaseCheckInterval = 250ms;
+
 // Plugging in memory fails if its VM is not added within this time. The guest may be waiting.
 constexpr int kHotPlugTimeoutMs = 5000;
 // A smaller back end that a running QEMU adds is left unpaged, for a device such as ivshmem. Linux

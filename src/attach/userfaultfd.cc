@@ -57,7 +57,7 @@ Result<Userfaultfd> Userfaultfd::create(Region region, bool kernel_faults) {
   if (!fd) return fail(fd);
   Userfaultfd made(std::move(*fd), region);
   uffdio_api api{.api = UFFD_API, .features = kFeatures};
-  if (::ioctl(made.fd(), UFFDIO_API, &api) != 0 || !made.register_for({0, region.pages}, 0)) {
+  if (::ioctl(made.fd(), UFFDIO_API, &api) != 0 || !made.set_registered({0, region.pages}, true)) {
     return fail_errno(
         "userfaultfd cannot protect shared memory; the kernel needs CONFIG_PTE_MARKER_UFFD_WP");
   }
@@ -148,16 +148,15 @@ Result<> Userfaultfd::map_present(PageRange pages) const {
 }
 
 bool Userfaultfd::set_registered(PageRange pages, bool on) const {
-  uffdio_range range = range_of(pages);
-  return on ? register_for(pages, UFFDIO_REGISTER_MODE_MINOR)
-            : change(UFFDIO_UNREGISTER, &range) == 0;
+  uffdio_register request{.range = range_of(pages),
+                          .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
+  if (gate_->wants_minor_faults) request.mode |= UFFDIO_REGISTER_MODE_MINOR;
+  return (on ? change(UFFDIO_REGISTER, &request) : change(UFFDIO_UNREGISTER, &request.range)) == 0;
 }
 
-bool Userfaultfd::register_for(PageRange pages, uint64_t more_modes) const {
-  uffdio_register request{
-      .range = range_of(pages),
-      .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP | more_modes};
-  return change(UFFDIO_REGISTER, &request) == 0;
+bool Userfaultfd::add_minor_faults() const {
+  gate_->wants_minor_faults = true;
+  return set_registered({0, pages()}, true);
 }
 
 void Userfaultfd::wake(PageRange pages) const {

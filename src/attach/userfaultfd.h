@@ -58,9 +58,9 @@ class Userfaultfd {
   Result<> map_present(PageRange pages) const;
 
   // While pages are not registered, a touch fills a hole with zeros, and none can be protected.
-  // This also registers them for minor faults, which a daemon up to 0.4.0 cannot serve. So it is
-  // left to the daemon, and create() does without.
   bool set_registered(PageRange pages, bool on) const;
+  // Registers all pages for minor faults too, as set_registered() then does.
+  bool add_minor_faults() const;
 
   // Linux lets a userfaultfd change whatever is registered at its addresses, even with another one.
   // Call this before the guest can use them anew. Once it returns, every change fails.
@@ -70,9 +70,9 @@ class Userfaultfd {
   struct Gate {
     std::shared_mutex in_use;
     std::atomic<bool> is_shut = false;
+    std::atomic<bool> wants_minor_faults = false;
   };
 
-  bool register_for(PageRange pages, uint64_t more_modes) const;
   int change(unsigned long command, void* request) const;
   Userfaultfd(Fd fd, Region region) : fd_(std::move(fd)), region_(region) {}
   uffdio_range range_of(PageRange pages) const;

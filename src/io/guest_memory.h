@@ -73,8 +73,9 @@ class GuestMemory {
   virtual std::vector<PageRange> present() = 0;
   virtual bool is_present(PageNo page) const = 0;
   // A stranger's read can put pages of zeros into holes. The guest never sees those, but they take
-  // up memory until they are dropped. The first call is cheap, and the second is slow.
-  virtual bool takes_more_than(uint32_t /*frames*/) const { return false; }
+  // up memory until they are dropped. The first call is cheap, and says whether more pages are
+  // present than the guest has frames. The second is slow.
+  virtual bool look_for_strays(uint32_t /*frames*/) { return false; }
   virtual void drop_strays() {}
 
   // For the observer: it will install these holes within microseconds, and without sleeping. A part
@@ -132,7 +133,7 @@ class GuestMemory {
   // be read nothing is touched.
   virtual std::vector<bool> touched(PageRange pages) const = 0;
   // For the loop. A present page keeps its contents, and is mapped again at the next touch. The
-  // observer hears of that only if the page is protected, and then as of a store.
+  // observer may hear of that if the page is protected, and then as of a store.
   virtual void unmap(PageRange pages) = 0;
   virtual bool has_accessed_bits() const = 0;  // It never changes.
   // Clears those bits, and leaves the pages mapped. False if it could not.

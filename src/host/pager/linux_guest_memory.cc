@@ -11,6 +11,7 @@
 #include <random>
 #include <thread>
 
+#include "attach/ram_lease.h"
 #include "host/pager/page_words.h"
 #include "host/pager/tuning.h"
 
@@ -136,8 +137,7 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
       !safe && !memory->has_attached_before_)
     return fail(safe);
   // A running guest that has mapped something else over a part must not wait for ever.
-  if (!memory->faults_.set_registered({0, pages}, true) &&
-      (errno == ENOMEM || !memory->has_attached_before_)) {
+  if (!memory->guard_unless_leased() && (errno == ENOMEM || !memory->has_attached_before_)) {
     return fail(Code::unreachable,
                 fail_errno("its memory cannot be registered for minor faults").error().message);
   }
@@ -345,12 +345,15 @@ std::vector<PageRange> LinuxGuestMemory::present_by_search() {
       has_strays |= !may_be_present(page);
     }
   }
+  if (has_strays) guard();
   std::vector<PageRange> runs;
   for (PageNo page = 0; page < pages(); ++page) {
     const bool is_flagged = may_be_present(page);
     // A search may miss a page that the kernel is moving, so each flagged hole is looked up again.
     bool is_own = is_found[page] || (is_flagged && is_present(page));
-    if (is_own && has_strays && (!is_flagged || is_saved(page))) is_own = !judge_stray(page);
+    if (is_own && has_strays && (!is_flagged || is_saved(page))) is_own = !are_unseen({page, 1});
+    if (is_own && !is_flagged && is_saved(page))
+      tell_guest_to_stop(filled_by_stranger(page).error());
     if (is_own != is_flagged) set_may_be_present({page, 1}, is_own);
     if (!is_own) continue;
     if (runs.empty() || runs.back().end() != page) runs.push_back({page, 0});
@@ -359,27 +362,42 @@ std::vector<PageRange> LinuxGuestMemory::present_by_search() {
   return runs;
 }
 
-// True if the page is a stray that the guest has never seen. Under a daemon up to 0.4.0 it may have
-// seen one, and its memory is wrong if that stood for a saved page.
-bool LinuxGuestMemory::judge_stray(PageNo page) {
-  if (!use_.is_mapped(page) && read({page, 1}) == Bytes(kPageSize, '\0')) return true;
-  if (is_saved(page) && !may_be_present(page)) tell_guest_to_stop(filled_by_stranger(page).error());
-  return false;
+// Whether these are strays that the guest has never used. It can have used one under a daemon up to
+// 0.4.0, or if a debugger has taken its descriptor, which breaks no lease.
+bool LinuxGuestMemory::are_unseen(PageRange pages) const {
+  return !use_.is_any_mapped(pages) && read(pages).find_first_not_of('\0') == Bytes::npos;
 }
 
-bool LinuxGuestMemory::takes_more_than(uint32_t frames) const {
+bool LinuxGuestMemory::guard() {
+  if (is_guarded_) return true;
+  if (!end_lease(memory_, faults_)) return false;
+  if (!is_guarded_.exchange(true)) {
+    spdlog::info("the RAM of VM {} has no lease, so its minor faults go through the daemon", name_);
+  }
+  return true;
+}
+
+bool LinuxGuestMemory::guard_unless_leased() { return has_lease(memory_) || guard(); }
+
+// A guest that is stopped cannot see for itself that its lease is ending.
+bool LinuxGuestMemory::look_for_strays(uint32_t frames) {
+  guard_unless_leased();
   return count_pages(memory_) > frames;
 }
 
 // A fill sets its flags and then looks whether this is under way, so one of the two sees the other.
 void LinuxGuestMemory::drop_strays() {
+  guard();
   is_dropping_strays_ = true;
   for (const PageRange run : search_present(memory_)) {
     for_each_part(run, [this](PageRange part) {
       const std::scoped_lock lock(punching_);
       for (PageNo first = part.first, end = first; first < part.end(); first = ++end) {
         while (end < part.end() && !may_be_present(end)) ++end;
-        if (end > first && check_notes()) punch_hole(memory_, {first, end - first});
+        if (end == first || !check_notes()) continue;
+        if (!are_unseen({first, end - first}))
+          return tell_guest_to_stop(filled_by_stranger(first).error());
+        punch_hole(memory_, {first, end - first});
       }
     });
   }
@@ -439,7 +457,8 @@ Result<> LinuxGuestMemory::fill(PageNo first, ByteView contents, bool is_protect
 
 // After `no_space` the guest attaches again, and the next pager must find that page unflagged.
 Result<> LinuxGuestMemory::make_way(PageNo stray, int tries) {
-  if (use_.is_mapped(stray)) return filled_by_stranger(stray);
+  guard();
+  if (!are_unseen({stray, 1})) return filled_by_stranger(stray);
   const std::scoped_lock lock(punching_);
   punch_hole(memory_, {stray, 1});
   if (tries < tuning::kMaxPunchesOfAStray) return {};
@@ -539,6 +558,7 @@ Result<> LinuxGuestMemory::collapse(PageRange range) {
   // No page of that range can be protected now, and after the hang-up no free is answered.
   if (const Result<> whole = huge_pages_.finish_collapse(); !whole)
     ::shutdown(link_.socket.get(), SHUT_RDWR);
+  guard_unless_leased();  // The guest may have registered that range just before the collapse.
   return collapsed;
 }
 

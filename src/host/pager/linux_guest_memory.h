@@ -61,7 +61,7 @@ class LinuxGuestMemory final : public GuestMemory {
   void finish_free() override;
   std::vector<PageRange> present() override;
   bool is_present(PageNo page) const override { return holder_.is_present(page); }
-  bool takes_more_than(uint32_t frames) const override;
+  bool look_for_strays(uint32_t frames) override;
   void drop_strays() override;
   void announce(PageRange pages) override;
   Result<> install(PageNo first, ByteView contents) override {
@@ -155,7 +155,9 @@ class LinuxGuestMemory final : public GuestMemory {
   void punch(PageRange pages);
   void zero(PageNo page);
   Result<> make_way(PageNo stray, int tries);
-  bool judge_stray(PageNo page);
+  bool are_unseen(PageRange pages) const;
+  bool guard();  // Against strays, by minor faults.
+  bool guard_unless_leased();
   std::vector<PageRange> present_by_search();
   std::optional<std::vector<PageRange>> present_by_flags() const;
   void log_wait(const std::string& reason) const;
@@ -179,6 +181,7 @@ class LinuxGuestMemory final : public GuestMemory {
   PageHolder holder_{memory_};
   // Held from finding that a range is in small pages until a hole in it keeps it so.
   std::mutex punching_;
+  std::atomic<bool> is_guarded_ = false;
   std::atomic<bool> is_dropping_strays_ = false;
   Remapper remapper_{faults_};
   PinFinder pins_{memory_, punching_};

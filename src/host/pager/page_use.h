@@ -36,7 +36,7 @@ class PageUse {
   bool can_read_page_table() const { return bool(files_.page_table); }
   bool has_accessed_bits() const { return files_.idle_bitmap && files_.frame_flags; }
 
-  bool is_mapped(PageNo page) const { return !mapped_pages({page, 1}).empty(); }
+  bool is_any_mapped(PageRange pages) const { return !mapped_pages(pages).empty(); }
 
   // These two implement GuestMemory's.
   std::vector<bool> touched(PageRange pages) const;

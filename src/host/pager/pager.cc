@@ -126,7 +126,7 @@ class Pager::Parts {
   Task<> drop_strays_loop() {
     for (;;) {
       co_await loop_.sleep(tuning::kStrayCheckInterval);
-      if (memory_.takes_more_than(frames_.held()))
+      if (memory_.look_for_strays(frames_.held()))
         co_await workers_.offload([this] { memory_.drop_strays(); });
     }
   }

@@ -2,8 +2,9 @@
 // LinuxGuestMemory owns it. The fault thread calls map(), and any thread the rest.
 //
 // Whoever reads a hole through a second mapping of the RAM's file puts a page of zeros there, a
-// *stray*. Linux would map that for the guest unasked, so the RAM is registered for minor faults:
-// the guest gets no page but by an install or from here. See journal/bugs/3500.
+// *stray*. Linux would map that for the guest unasked, so RAM that a stranger may have opened
+// (attach/ram_lease.h) is registered for minor faults. The guest then gets no page but by an
+// install or from here. See journal/bugs/3500.
 //
 // Invariant: a page is mapped only while it is installed and not protected. Mapping it would lift
 // its protection, since Linux before 6.4 can only map a page writable.

@@ -120,5 +120,55 @@ TEST_F(StrayPages, LoseNoStoreToAnUnmappedPageThatIsBeingSaved) {
   EXPECT_EQ(char{second_byte}, 7);
 }
 
+// These guests have the library, and so a lease.
+class LeasedRam : public EndpointFixture {
+ protected:
+  void SetUp() override {
+    EndpointFixture::SetUp();
+    if (IsSkipped()) return;
+    attach();
+    fill({0, kPages}, 100);
+  }
+
+  static void scan() {
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      std::error_code closed;
+      if (!read_symlink(entry, closed).string().contains("tierswap-guest")) continue;
+      const Fd file(::open(entry.path().c_str(), O_RDWR | O_CLOEXEC));
+      const Mapping view = Mapping::of(file, kPages * kPageSize).value();
+      ASSERT_EQ(::madvise(view.as<char>(), kPages * kPageSize, MADV_POPULATE_READ), 0);
+      return;
+    }
+    FAIL() << "the RAM has no descriptor";
+  }
+  void expect_every_word() {
+    for (PageNo page = 0; page < kPages; ++page)
+      ASSERT_EQ(uint64_t{word(page)}, 100 + page) << "page " << page;
+  }
+};
+
+TEST_F(LeasedRam, HasItsUnmappedPagesMappedAgainWithoutTheDaemon) {
+  stop_daemon();
+  const PageNo present = guest_->next_present_byte(0) / kPageSize;
+  ASSERT_EQ(::madvise(guest_->bytes().data(), kPages * kPageSize, MADV_DONTNEED), 0);
+  auto load = std::async(std::launch::async, [&] { return uint64_t{word(present)}; });
+  EXPECT_EQ(load.wait_for(30s), std::future_status::ready);
+  start_daemon();
+  EXPECT_EQ(load.get(), 100 + present);
+}
+
+TEST_F(LeasedRam, IsGuardedBeforeAStrangerCanMapIt) {
+  scan();
+  expect_every_word();
+}
+
+TEST_F(LeasedRam, AlsoWhileItsDaemonIsDown) {
+  stop_daemon();
+  scan();
+  auto check = std::async(std::launch::async, [&] { expect_every_word(); });
+  EXPECT_EQ(check.wait_for(200ms), std::future_status::timeout) << "it has not waited for a page";
+  start_daemon();
+}
+
 }  // namespace
 }  // namespace tierswap

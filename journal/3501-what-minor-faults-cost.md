@@ -1,3 +1,28 @@
-# What minor faults cost
+# Keeping strays from a guest, without paying for minor faults
 
-Not yet timed.
+## The problem
+
+A read through a second mapping fills the holes of a guest's RAM with zeros ([G1](bugs/3500-g1-a-scanner-zeroes-swapped-pages.md)). Only a registration for minor faults keeps Linux from showing those to the guest.
+
+But the pager learns which pages are in use by unmapping them, and Redis takes 1.7 minor faults for each swap-in ([261](261-learning-of-accesses.md)). They are an eighth of the stall of `servers`, and a quarter of that of `vms` ([2964](2964-against-linux-on-the-bare-disk.md)).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Register every guest for minor faults | Built first. A minor fault took 24 and 30 µs in the median, against 2.6 and 3.5 in the kernel: 5,000 stores in random order, twice in turn, in one process on a crowded virtual machine. On paper that doubles the stall of `servers`, and triples that of `vms`. We had guessed 10 µs. It remains the way of a guest that has no lease |
+| **Register only when somebody opens the file, and let a lease hold that `open()` up. Chosen** | The fault path is as it was, but for two bits that an install sets. It leaves two narrow holes, which the bug's page states |
+| Let the daemon alone hold the lease | It would cover earlier releases' guests too. But a daemon that is down for 45 s is an ordinary fault, and the scanner would then go on |
+| Register whenever the daemon goes away | Linux cannot take one mode off a registration, and unregistering leaves a moment in which holes are filled. So one restart would slow every guest for good |
+| Have the lease's signal be SIGSTOP | The kernel would enforce it. But any `open()` would freeze the guest while its daemon is down, and the daemon could continue a guest that an operator had stopped |
+| Hear of the `open()` by inotify | Nothing holds the scanner up meanwhile |
+| Refuse the `open()` | No mode, seal or attribute stops root from reading. A security module or fanotify could, but not on every host, and not while the daemon is down |
+| Track by accessed bits alone | Debian's kernels lack idle page tracking ([2690](2690-tracking-by-accessed-bits.md)) |
+
+All but the first two were judged on paper.
+
+## What surprised us
+
+Linux refuses a write lease on the descriptor that `memfd_create()` returns, since it does not count that as a writer. The same file, opened again through `/proc`, gets one.
+
+A sweep over unmapped pages, as by a migration, would take one round trip for each. So the fault thread maps ahead of an ascending run, by half of its length.

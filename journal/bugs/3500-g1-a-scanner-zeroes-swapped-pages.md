@@ -12,24 +12,28 @@ A read fault on a hole of a shared-memory file puts a page of zeros into the fil
 
 ## Fix
 
-The daemon also registers the RAM for minor faults. **The guest then gets no page that the daemon has not put there,** however the hole was filled: by a mapping, `fallocate`, a write, or a collapse.
+The RAM is also registered for minor faults, before any stranger can map it: a write lease on the file makes each `open()` wait until the guest's library or the daemon has done that. RAM without a lease is registered at once. **The guest then gets no page that the daemon has not put there,** however the hole was filled: by a mapping, `fallocate`, a write, or a collapse.
 
 - A minor fault on an installed page is served on the guest's fault thread (`pager/remapper.h`). One on any other page is a fault on a hole. The install then punches the stray out and copies again.
 - Linux before 6.4 can map a page only writable. So a touch of an unmapped page that is being evicted counts as a store, and cancels that eviction.
 - Twice a second the pager compares the file's size in memory with the guest's frames, and punches out what is not its own.
 - A new daemon takes over no page that is all zeros, unmapped, and either unflagged, or flagged and saved while other strays exist. If a guest has seen a stray in place of a saved page under an earlier daemon, it is stopped by name.
 
-The daemon registers, and not the library, so guests that earlier releases started are covered from their first attach. An earlier daemon could not serve those faults, which is one reason for disk format 10.
+Guests that earlier releases started have no lease, and so are covered from their first attach. An earlier daemon could not serve those faults, which is one reason for disk format 10.
 
 ## Test
 
-`tests/memory/scanned_ram_test.py`, whose two tests fail on 0.4.0, and `StrayPages`.
+`tests/memory/scanned_ram_test.py`, whose two tests fail on 0.4.0, `StrayPages` and `LeasedRam`.
 
 ## Cost
 
-The pager learns which pages are in use by unmapping them. Each touch of such a page used to be served by the kernel, and now goes through the daemon: see [the options and the figures](../3501-what-minor-faults-cost.md).
-A guest therefore also waits for a daemon that is down when it touches a resident page that is unmapped. A guest without the right to kernel faults gets EFAULT from a system call on such a page, as it always did on an absent one.
+Each guest has one more thread, and whoever opens its RAM waits up to 250 ms.
+
+The pager learns which pages are in use by unmapping them. Once a guest is registered, which cannot be undone, each touch of such a page goes through the daemon: see [the options and the figures](../3501-what-minor-faults-cost.md).
+Such a guest therefore also waits for a daemon that is down when it touches a resident page that is unmapped. One without the right to kernel faults gets EFAULT from a system call on such a page, as it always did on an absent one.
 
 ## What is left
+
+A lease can be got round in two ways. A debugger can take the descriptor itself, with `pidfd_getfd`. And Linux ends a lease 45 s after an `open()`, which matters if the guest and its daemon both stand still for that long. Until the daemon next looks, within half a second of running, the guest may then read a stray. It is stopped by name if that page is still mapped or has been changed.
 
 If a daemon is killed within the microseconds between flagging a page and installing it, and a stranger fills that hole and no other, the next daemon cannot tell it from a page that the guest has cleared.

@@ -39,9 +39,10 @@ static_assert(sizeof(Ring) == sizeof(io_event));
 class Context {
  public:
   // QEMU takes a batch of events off the ring only after it has submitted their successors.
-  static Context* make(uint32_t requests) {
+  static Context* make(uint32_t requests, Fd spare) {
     const uint32_t size = 2 * requests + 1;
-    return new (::operator new(sizeof(Context) + size * sizeof(io_event))) Context(size);
+    return new (::operator new(sizeof(Context) + size * sizeof(io_event)))
+        Context(size, std::move(spare));
   }
   static Context& of(Ring* ring) { return *(reinterpret_cast<Context*>(ring + 1) - 1); }
   Ring* ring() { return &ring_; }
@@ -61,13 +62,13 @@ class Context {
   // Returns the copy, or a negated errno.
   int copy_of(int eventfd) {
     const std::scoped_lock lock(mutex_);
-    const auto known = std::ranges::find(notifiers_, eventfd, &std::pair<int, Fd>::first);
-    if (known != notifiers_.end()) {
-      return ::dup3(eventfd, known->second.get(), O_CLOEXEC) < 0 ? -errno : known->second.get();
+    auto known = std::ranges::find(notifiers_, eventfd, &std::pair<int, Fd>::first);
+    if (known == notifiers_.end()) {
+      Fd place = spare_ ? std::move(spare_) : Fd(::fcntl(eventfd, F_DUPFD_CLOEXEC, 0));
+      if (!place) return -errno;
+      known = notifiers_.emplace(known, eventfd, std::move(place));
     }
-    Fd copy(::fcntl(eventfd, F_DUPFD_CLOEXEC, 0));
-    if (!copy) return -errno;
-    return notifiers_.emplace_back(eventfd, std::move(copy)).second.get();
+    return ::dup3(eventfd, known->second.get(), O_CLOEXEC) < 0 ? -errno : known->second.get();
   }
 
   void publish(const io_event& event, std::optional<int> notifier) {
@@ -88,13 +89,14 @@ class Context {
   }
 
  private:
-  explicit Context(uint32_t size) : ring_{.size = size} {
+  Context(uint32_t size, Fd spare) : spare_(std::move(spare)), ring_{.size = size} {
     static_assert(offsetof(Context, ring_) + sizeof(Ring) == sizeof(Context));
   }
 
   std::mutex mutex_;
   std::condition_variable drained_;
   std::vector<std::pair<int, Fd>> notifiers_;  // With the hypervisor's numbers. QEMU has one.
+  Fd spare_;  // The place of the first copy, so that a request needs no new descriptor.
   size_t in_flight_ = 0;
   Ring ring_;
 };
@@ -150,7 +152,9 @@ extern "C" {
 
 int io_setup(int requests, void** context) {
   if (requests <= 0 || requests > kMaxRequests) return -EINVAL;
-  *context = Context::make(requests)->ring();
+  tierswap::Fd spare(::eventfd(0, EFD_CLOEXEC));
+  if (!spare) return -errno;
+  *context = Context::make(requests, std::move(spare))->ring();
   return 0;
 }
 

@@ -45,12 +45,20 @@ int enter(io_uring& ring, unsigned completions) {
   return submitted < 0 ? -errno : static_cast<int>(submitted);
 }
 
+// The private ring. It is made with the hypervisor's first, while a failure costs no request.
+std::mutex sender_mutex;
+io_uring sender;
+
+int set_up_with_sender(unsigned entries, io_uring& ring) {
+  const std::scoped_lock lock(sender_mutex);
+  const int error = sender.sq.sqes == nullptr ? set_up(1, sender) : 0;
+  if (error != 0) sender = {};
+  return error != 0 ? error : set_up(entries, ring);
+}
+
 // A completion that never came would hang the guest's disk for good, so a failure ends the process.
 void post_completion(int target, uint64_t user_data, int64_t result) {
-  static std::mutex mutex;
-  static io_uring sender;
-  const std::scoped_lock lock(mutex);
-  if (sender.sq.sqes == nullptr && set_up(1, sender) != 0) exit_with_error("io_uring has failed");
+  const std::scoped_lock lock(sender_mutex);
   ::io_uring_prep_msg_ring(::io_uring_get_sqe(&sender), target, static_cast<unsigned>(result),
                            user_data, 0);
   io_uring_cqe* outcome = nullptr;
@@ -113,7 +121,7 @@ extern "C" {
 
 // A flag could make a kernel thread take requests from the ring before we have seen them.
 int io_uring_queue_init(unsigned entries, io_uring* ring, unsigned flags) {
-  return flags == 0 ? set_up(entries, *ring) : -EPERM;
+  return flags == 0 ? set_up_with_sender(entries, *ring) : -EPERM;
 }
 
 int io_uring_submit(io_uring* ring) { return submit(*ring, 0); }

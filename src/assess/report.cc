@@ -27,8 +27,8 @@ constexpr Duration kShortestUsefulWindow = 4s;
 double ratio_at(int step) { return static_cast<double>(kStepsPerUnit + step) / kStepsPerUnit; }
 size_t step_of(double ratio) { return std::lround((ratio - 1) * kStepsPerUnit); }
 
-// Empty if it has an estimate.
-std::string why_no_estimate(const WatchedGuest& guest, const Assumptions& assumed) {
+// Empty if its stall can be worked out.
+std::string why_no_stall(const WatchedGuest& guest, const Assumptions& assumed) {
   const size_t steps = guest.curve.touched_pages().size();
   if (steps == 0 || TouchCurve::kAges.at(steps - 1) < kShortestUsefulWindow)
     return guest.obstacle.empty() ? "it was watched too briefly" : guest.obstacle;
@@ -38,13 +38,13 @@ std::string why_no_estimate(const WatchedGuest& guest, const Assumptions& assume
 
 Json guest_json(const WatchedGuest& guest, const Assumptions& assumed) {
   const TouchCurve& curve = guest.curve;
-  const uint64_t ram_bytes = std::max<uint64_t>(guest.ram_bytes, curve.pages() * kPageSize);
-  const std::string why = why_no_estimate(guest, assumed);
+  const std::string why = why_no_stall(guest, assumed);
   Json json = {{"name", guest.name},
                {"uuid", guest.uuid},
                {"pid", guest.pid},
-               {"ram_bytes", ram_bytes},
+               {"ram_bytes", guest.ram_bytes},
                {"resident_bytes", guest.resident_bytes},
+               {"watched_seconds", guest.watched / 1s},
                {"needed_bytes", nullptr},
                {"safe_ratio", nullptr},
                {"why_no_estimate", why},
@@ -56,14 +56,20 @@ Json guest_json(const WatchedGuest& guest, const Assumptions& assumed) {
                                {"bytes", std::llround(pages) * kPageSize}});
   }
   if (!why.empty()) return json;
-  const double needed = curve.frames_for(assumed.stall_target, assumed.read_time).value_or(0);
-  json["needed_bytes"] = std::llround(needed) * kPageSize;
   for (int step = 0; step < kRatios; ++step) {
     const double frames = curve.pages() / ratio_at(step);
     const double stall = curve.stall(frames, assumed.read_time);
     json["stall"].push_back(
         {{"ratio", ratio_at(step)}, {"stall", stall}, {"is_bound", curve.is_bound(frames)}});
-    if (stall <= assumed.stall_target) json["safe_ratio"] = ratio_at(step);
+    if (stall <= assumed.stall_target && !guest.is_cut_short) json["safe_ratio"] = ratio_at(step);
+  }
+  if (guest.is_cut_short) {
+    json["why_no_estimate"] =
+        fmt::format("its watch was cut short after {} s, and its figures hold only for that time",
+                    guest.watched / 1s);
+  } else {
+    const double needed = curve.frames_for(assumed.stall_target, assumed.read_time).value_or(0);
+    json["needed_bytes"] = std::llround(needed) * kPageSize;
   }
   return json;
 }
@@ -73,7 +79,7 @@ void add_totals(Json& json, double stall_target) {
   for (int step = 0; step < kRatios; ++step) {
     std::vector<double> stalls;
     for (const Json& guest : json["guests"]) {
-      if (!guest["stall"].empty()) stalls.push_back(guest["stall"][step]["stall"]);
+      if (guest["why_no_estimate"] == "") stalls.push_back(guest["stall"][step]["stall"]);
     }
     if (stalls.empty()) return;
     const double mean =

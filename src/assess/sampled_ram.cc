@@ -13,6 +13,7 @@
 #include <functional>
 #include <sstream>
 
+#include "assess/ram_blocks.h"
 #include "attach/memfd.h"
 #include "base/limits.h"
 #include "base/size.h"
@@ -25,8 +26,6 @@ namespace fs = std::filesystem;
 
 // With this many ranges, the standard error of a touched share is at most 3% of the resident RAM.
 constexpr size_t kSampledRanges = 256;
-// QEMU maps ROMs and the usual video memory as it does RAM, and those are no larger.
-constexpr uint64_t kLargestOtherBlock = 16 * kMiB;
 // A split fails while anything else has a reference to the page, if only for a moment.
 constexpr int kSplitAttempts = 3;
 
@@ -50,11 +49,55 @@ void read_words(const Fd& file, uint64_t first, std::span<uint64_t> words) {
 // It stays that process's, even if its number is reused.
 fs::path path_of(const Fd& folder) { return fmt::format("/proc/self/fd/{}", folder.get()); }
 
-bool has_kvm(const fs::path& process) {
-  std::error_code unknown;
-  return std::ranges::any_of(
-      list_folder(process / "fd").value_or(std::vector<fs::path>()),
-      [&](const fs::path& fd) { return fs::read_symlink(fd, unknown) == "anon_inode:kvm-vm"; });
+// For the errno of a call about a process.
+std::unexpected<Error> cannot_examine() {
+  if (errno == ESRCH || errno == ENOENT) return fail(Code::not_found, "it has ended");
+  return fail_errno("cannot examine its process");
+}
+
+Result<bool> has_kvm(const fs::path& process) {
+  const Result<std::vector<fs::path>> files = list_folder(process / "fd");
+  if (!files) return fail(files);
+  std::error_code closed;
+  return std::ranges::any_of(*files, [&](const fs::path& fd) {
+    return fs::read_symlink(fd, closed) == "anon_inode:kvm-vm";
+  });
+}
+
+// QEMU marks the mappings of its RAM and its devices' memory, and no others, with MADV_DONTFORK.
+Result<std::vector<MappedBlock>> read_large_blocks(const fs::path& process) {
+  std::ifstream smaps(process / "smaps");
+  if (!smaps) return cannot_examine();
+  std::vector<MappedBlock> blocks;
+  MappedBlock one;
+  for (std::string line; std::getline(smaps, line);) {
+    std::istringstream words(line);
+    std::string key;
+    words >> key;
+    if (!key.ends_with(':')) {
+      std::string access;
+      std::string skipped;
+      uint64_t inode = 0;
+      words >> access >> skipped >> skipped >> inode;
+      char* dash = nullptr;
+      const uint64_t first = std::strtoull(key.c_str(), &dash, 16);
+      one = {.first = first,
+             .end = std::strtoull(dash + 1, nullptr, 16),
+             .is_anonymous = access == "rw-p" && inode == 0};
+    } else if (key != "VmFlags:") {
+      uint64_t kib = 0;
+      words >> kib;
+      if (key == "Rss:") one.resident = kib * kKiB / kPageSize;
+      if (key == "Referenced:") one.referenced = kib * kKiB / kPageSize;
+      if (key == "Swap:") one.swapped = kib * kKiB / kPageSize;
+    } else if (line.contains(" dc") && one.bytes() > kLargestOtherBlock) {
+      one.is_unreserved = line.contains(" nr");
+      one.is_locked = line.contains(" lo");
+      blocks.push_back(one);
+    }
+  }
+  if (one.end == 0) return fail(Code::not_found, "it has ended");
+  return blocks;
 }
 
 bool is_set(const char* module_parameter) {
@@ -71,18 +114,23 @@ bool kvm_maps_single_pages() {
 
 }  // namespace
 
-Result<std::unique_ptr<SampledRam>> SampledRam::open(pid_t process) {
+Result<std::unique_ptr<SampledRam>> SampledRam::open(pid_t process,
+                                                     std::vector<uint64_t> device_blocks) {
   std::unique_ptr<SampledRam> ram(new SampledRam);
+  ram->device_blocks_ = std::move(device_blocks);
   ram->process_ = Fd(static_cast<int>(::syscall(SYS_pidfd_open, process, 0)));
+  if (!ram->process_) return cannot_examine();
   ram->folder_ = Fd(::open(fmt::format("/proc/{}", process).c_str(), O_RDONLY | O_CLOEXEC));
-  if (!ram->process_ || !ram->folder_) return fail(Code::not_found, "it has ended");
+  if (!ram->folder_) return cannot_examine();
   if (::flock(ram->folder_.get(), LOCK_EX | LOCK_NB) != 0)
     return fail(Code::conflict, "another `tierswap assess` is watching it");
   ram->page_table_ = Fd(::openat(ram->folder_.get(), "pagemap", O_RDONLY | O_CLOEXEC));
   if (!ram->page_table_) return fail_errno("cannot read its page table");
   ram->frame_flags_ = Fd(::open("/proc/kpageflags", O_RDONLY | O_CLOEXEC));
   if (!ram->frame_flags_) return fail_errno("cannot read /proc/kpageflags");
-  ram->has_kvm_ = has_kvm(path_of(ram->folder_));
+  const Result<bool> kvm = has_kvm(path_of(ram->folder_));
+  if (!kvm) return fail(kvm);
+  ram->has_kvm_ = *kvm;
   if (ram->has_kvm_ && !kvm_maps_single_pages()) {
     return fail(Code::invalid,
                 "this machine's KVM lacks nested paging or `tdp_mmu`, and so marks pages that the "
@@ -91,46 +139,18 @@ Result<std::unique_ptr<SampledRam>> SampledRam::open(pid_t process) {
   return ram;
 }
 
-// QEMU marks the mappings of its RAM, and no others, with MADV_DONTFORK.
 Result<SampledRam::Mappings> SampledRam::read_mappings() const {
+  Result<std::vector<MappedBlock>> blocks = read_large_blocks(path_of(folder_));
+  if (blocks) blocks = ram_among(std::move(*blocks), device_blocks_);
+  if (!blocks) return fail(blocks);
   Mappings all;
-  Mappings one;
-  bool is_anonymous = false;
-  bool is_alive = false;
-  std::ifstream smaps(path_of(folder_) / "smaps");
-  for (std::string line; std::getline(smaps, line); is_alive = true) {
-    std::istringstream words(line);
-    std::string key;
-    words >> key;
-    if (!key.ends_with(':')) {
-      std::string access;
-      std::string skipped;
-      uint64_t inode = 0;
-      words >> access >> skipped >> skipped >> inode;
-      is_anonymous = access == "rw-p" && inode == 0;
-      char* dash = nullptr;
-      const uint64_t first = std::strtoull(key.c_str(), &dash, 16);
-      one = {.spans = {{first, std::strtoull(dash + 1, nullptr, 16)}}};
-    } else if (key != "VmFlags:") {
-      uint64_t kib = 0;
-      words >> kib;
-      if (key == "Rss:") one.resident = kib * kKiB / kPageSize;
-      if (key == "Referenced:") one.referenced = kib * kKiB / kPageSize;
-      if (key == "Swap:") one.swapped = kib * kKiB / kPageSize;
-    } else if (const auto [first, end] = one.spans.at(0);
-               line.contains(" dc") && end - first > kLargestOtherBlock) {
-      if (!is_anonymous)
-        return fail(Code::invalid, "its RAM is in a file, a memfd or reserved huge pages");
-      if (line.contains(" lo")) return fail(Code::invalid, "its RAM is locked");
-      all.spans.emplace_back(first, end);
-      all.resident += one.resident;
-      all.referenced += one.referenced;
-      all.swapped += one.swapped;
-    }
+  for (const MappedBlock& block : *blocks) {
+    all.spans.emplace_back(block.first, block.end);
+    all.resident += block.resident;
+    all.referenced += block.referenced;
+    all.swapped += block.swapped;
+    all.mapped += block.bytes() / kPageSize;
   }
-  if (!is_alive) return fail(Code::not_found, "it has ended");
-  if (all.spans.empty())
-    return fail(Code::invalid, "it has no block of RAM above " + format_size(kLargestOtherBlock));
   return all;
 }
 
@@ -231,7 +251,7 @@ Result<SampledRam::Reading> SampledRam::begin() {
   std::erase_if(sample_, [this](const Range& range) { return !make_idle(range.address); });
   if (sample_.size() < chosen.size() - chosen.size() / 4) return fail(refusal);
   const uint64_t sampled = sample_.size() * kPagesPerHugePage;
-  return Reading{sampled, sampled, 0, represented_, ram->resident, ram->swapped};
+  return Reading{sampled, sampled, 0, represented_, ram->resident, ram->swapped, ram->mapped};
 }
 
 Result<SampledRam::Reading> SampledRam::read() {
@@ -256,6 +276,7 @@ Result<SampledRam::Reading> SampledRam::read() {
                      : frameless + less(ram->resident, ram->referenced + unreferenced_elsewhere_);
   reading.resident = ram->resident + frameless;
   reading.swapped = ram->swapped;
+  reading.mapped = ram->mapped;
   return reading;
 }
 

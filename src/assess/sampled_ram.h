@@ -33,9 +33,12 @@ class SampledRam {
     uint64_t represented = 0;
     uint64_t resident = 0;
     uint64_t swapped = 0;  // By Linux.
+    uint64_t mapped = 0;   // All of the RAM, with any large video memory.
   };
 
-  static Result<std::unique_ptr<SampledRam>> open(pid_t process);
+  // `device_blocks` is as for ram_among().
+  static Result<std::unique_ptr<SampledRam>> open(pid_t process,
+                                                  std::vector<uint64_t> device_blocks = {});
   ~SampledRam() { restore(); }
 
   // Takes a new sample. The reading is of that moment, so all of it is idle.
@@ -56,6 +59,7 @@ class SampledRam {
     uint64_t resident = 0;
     uint64_t referenced = 0;
     uint64_t swapped = 0;
+    uint64_t mapped = 0;
   };
 
   SampledRam() = default;
@@ -74,6 +78,7 @@ class SampledRam {
   Fd folder_;
   Fd page_table_;
   Fd frame_flags_;
+  std::vector<uint64_t> device_blocks_;
   bool has_kvm_ = false;
   std::mt19937_64 random_{std::random_device()()};
   std::vector<Range> sample_;

@@ -9,9 +9,10 @@ import unittest
 from pathlib import Path
 
 from tests.harness.idle_qemu import QEMU
-from tests.harness.processes import PATIENCE_S, TIERSWAP, tierswap, wait_until
+from tests.harness.processes import PATIENCE_S, TIERSWAP, run, tierswap, wait_until
 
 MIB = 1 << 20
+ROOM = "-m", "slots=2,maxmem=4G"
 
 
 @unittest.skipUnless(os.geteuid() == 0, "it takes root")
@@ -21,10 +22,15 @@ class Assess(unittest.TestCase):
         command = [QEMU, "-name", "guest=paused", "-m", "64", "-S", "-nodefaults", "-display", "none", "-qmp", "stdio", *options]
         qemu = self.enterContext(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
         self.addCleanup(qemu.kill)
-        assert qemu.stdout
-        print('{"execute": "qmp_capabilities"}', file=qemu.stdin, flush=True)
-        self.assertTrue(any("return" in line for line in qemu.stdout))
+        self.newest = qemu
+        self.monitor("qmp_capabilities")
         return str(qemu.pid)
+
+    def monitor(self, command: str, arguments: object = None) -> None:
+        """Of the newest guest."""
+        assert self.newest.stdout
+        print(json.dumps({"execute": command, "arguments": arguments or {}}), file=self.newest.stdin, flush=True)
+        self.assertIn('"return"', next(line for line in self.newest.stdout if re.match('{"(return|error)"', line)))
 
     def test_a_guest_that_touches_nothing_is_safe_at_any_ratio(self) -> None:
         assessment = json.loads(tierswap("assess", "--for", "4s", "--json", self.start()).stdout)
@@ -40,6 +46,60 @@ class Assess(unittest.TestCase):
         self.assertIn("another `tierswap assess` is watching it", tierswap("assess", "--for", "4s", pid, check=False).stdout)
         first.send_signal(signal.SIGINT)
         self.assertRegex(first.communicate(timeout=PATIENCE_S)[0], r"(?m)^paused +64 MiB")
+
+    def watching(self, pid: str, *prefix: str) -> subprocess.Popen[str]:
+        watcher = self.enterContext(subprocess.Popen([*prefix, TIERSWAP, "assess", "--for", "1d", "--json", pid], stdout=subprocess.PIPE, text=True))
+        self.addCleanup(watcher.kill)
+        wait_until(lambda: re.search(rf"FLOCK +ADVISORY +WRITE {watcher.pid} ", Path("/proc/locks").read_text()), "it to watch")
+        return watcher
+
+    def let_pass_a_whole_watch(self) -> None:
+        """Of another guest. A watch that began before it has then seen enough for an estimate."""
+        tierswap("assess", "--for", "8s", self.start())
+
+    def test_a_logout_under_nohup_ends_no_watch_and_one_that_is_cut_short_calls_nothing_safe(self) -> None:
+        watcher = self.watching(self.start(), "nohup")
+        watcher.send_signal(signal.SIGHUP)
+        self.let_pass_a_whole_watch()
+        self.assertIsNone(watcher.poll())
+        watcher.terminate()
+        assessment = json.loads(watcher.communicate(timeout=PATIENCE_S)[0])
+        (guest,) = assessment["guests"]
+        self.assertEqual((guest["safe_ratio"], assessment["safe_ratio"], watcher.returncode), (None, None, 1))
+        self.assertGreaterEqual(guest["watched_seconds"], 8)
+
+    def test_unplugged_memory_does_not_count(self) -> None:
+        pid = self.start(*ROOM, "-object", "memory-backend-ram,id=more,size=1G", "-device", "pc-dimm,memdev=more")
+        for write in "/w 0xa00 0", "/b 0xa14 8":  # As a guest ejects the DIMM of slot 0: see QEMU's docs/specs/acpi_mem_hotplug.rst.
+            self.monitor("human-monitor-command", {"command-line": f"o {write}"})
+        self.monitor("object-del", {"id": "more"})
+        wait_until(lambda: not re.search(r"Size: +1048576 kB\n(.*\n){1,30}?VmFlags:.* dc", Path(f"/proc/{pid}/smaps").read_text()), "QEMU to unmap it")
+        self.assertEqual(json.loads(tierswap("assess", "--for", "4s", "--json", pid).stdout)["guests"][0]["ram_bytes"], 64 * MIB)
+
+    def test_a_hot_plug_ends_the_watch(self) -> None:
+        watcher = self.watching(self.start(*ROOM))
+        plugged = self.newest
+        self.let_pass_a_whole_watch()
+        self.newest = plugged
+        self.monitor("object-add", {"qom-type": "memory-backend-ram", "id": "more", "size": 64 * MIB})
+        self.monitor("device_add", {"driver": "pc-dimm", "memdev": "more"})
+        (guest,) = json.loads(watcher.communicate(timeout=PATIENCE_S)[0])["guests"]
+        self.assertEqual((guest["safe_ratio"], guest["obstacle"]), (None, "memory was plugged in or unplugged; watch it again"))
+
+    def test_a_devices_memory_is_left_out(self) -> None:
+        pids = [self.start(*ROOM, "-machine", "nvdimm=on", "-object", f"memory-backend-{back_end},id=own", "-device", f"{device},memdev=own")
+                for back_end, device in (("memfd,size=64M,share=on", "ivshmem-plain"), ("memfd,size=128M", "nvdimm"),
+                                         ("ram,size=128M", "virtio-mem-pci"), ("ram,size=64M,reserve=off", "virtio-mem-pci"))]
+        guests = json.loads(tierswap("assess", "--for", "4s", "--json", *pids, check=False).stdout)["guests"]
+        self.assertEqual([(guest["ram_bytes"], guest["why_no_estimate"]) for guest in guests], [(64 * MIB, "")] * 4)
+
+    def test_a_name_beyond_ascii_is_found(self) -> None:
+        self.start("-name", name := f"guest=Büro-{os.getpid()}")
+        self.assertIn(name[6:], tierswap("assess", "--for", "4s", name[6:]).stdout)
+
+    def test_many_guests_need_no_higher_limit_on_open_files(self) -> None:
+        done = run("prlimit", "--nofile=12:", TIERSWAP, "assess", "--for", "4s", "--json", *(self.start() for _ in range(4)), check=False)
+        self.assertEqual([guest["why_no_estimate"] for guest in json.loads(done.stdout)["guests"]], [""] * 4)
 
     def test_ram_that_it_cannot_watch_gets_a_reason_and_no_figure(self) -> None:
         pid = self.start("-object", "memory-backend-memfd,id=ram,size=64M", "-machine", "memory-backend=ram")

@@ -8,6 +8,7 @@
 
 #include "assess/report.h"
 #include "cli/command.h"
+#include "daemon/process.h"
 #include "host/daemon/qemu_census.h"
 
 namespace tierswap {
@@ -53,6 +54,7 @@ Result<std::vector<WatchedGuest>> find_guests(const std::vector<std::string>& wo
     if (!words.empty() && std::ranges::none_of(words, std::bind_front(is_named, qemu))) continue;
     WatchedGuest& guest = guests.emplace_back(qemu.name, qemu.uuid, qemu.pid, qemu.ram_bytes,
                                               qemu.private_bytes + qemu.shared_bytes);
+    guest.device_blocks = qemu.device_blocks;
     if (!qemu.memory_socket.empty())
       guest.obstacle = "it started paged, so `tierswap vm show` has its working set";
   }
@@ -60,11 +62,19 @@ Result<std::vector<WatchedGuest>> find_guests(const std::vector<std::string>& wo
   return guests;
 }
 
-// A signal ends the watch early, so that the guests get their huge pages back.
+bool is_ignored(int signal) {
+  struct sigaction action{};
+  return ::sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
+}
+
+// A signal ends the watch early, so that the guests get their huge pages back. Linux queues one
+// that is blocked even if it is ignored, as SIGHUP is under nohup.
 void watch_all(std::vector<WatchedGuest>& guests, Duration time) {
   sigset_t ends;
   ::sigemptyset(&ends);
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) ::sigaddset(&ends, signal);
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
+    if (!is_ignored(signal)) ::sigaddset(&ends, signal);
+  }
   ::pthread_sigmask(SIG_BLOCK, &ends, nullptr);
   const std::stop_source stop;
   std::latch watching(std::ssize(guests));
@@ -87,9 +97,11 @@ Result<> assess(const Options& options) {
   if (!time) return fail(time);
   if (::geteuid() != 0)
     return fail(Code::invalid, "only root may see which pages guests touch; run it with sudo");
+  raise_file_limit();
   Result<std::vector<WatchedGuest>> guests = find_guests(options.guests);
   if (!guests) return fail(guests);
-  fmt::print(stderr, "Watching {} guest{} for {}. Ctrl-C ends that early, and prints the result.\n",
+  fmt::print(stderr,
+             "Watching {} guest{} for {}. Ctrl-C gives the figures so far, but no safe ratio.\n",
              guests->size(), guests->size() == 1 ? "" : "s", options.time);
   watch_all(*guests, *time);
   const auto assessment =

@@ -4,4 +4,8 @@
 
 **Cause.** A host with neither a pool nor a lease gives a forgotten successor 5 s to object (`kRivalAnswerTime`). `setup` judges the host's health once, within that time.
 
-**What is left.** `setup` could wait out those 5 s before it judges. It is open, and has no test yet.
+**Fix.** `setup` waits up to 30 s for the host's lease before it judges.
+
+**Test.** `setup_test` kills both daemons with the member's supervisor, and repeats the command. Without the supervisor's death the bug does not show.
+
+**Cost.** Such a repeat takes 5 s longer. `status` still shows NO_LEASE during those seconds.

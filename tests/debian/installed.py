@@ -110,6 +110,8 @@ class Installed(unittest.TestCase):
 
         self.machine.reboot()
         self.assertIn("mount that disk", self.machine.refusal(f"tierswap setup {folder}"))
+        self.assertIn("add that to /etc/fstab", self.sh(f"mount {DRIVE} {folder} && tierswap setup {folder}"))
+        self.assert_is_back_whole()
         self.sh(rf"echo '{DRIVE} /srv/100%\040fast ext4 defaults' >>/etc/fstab")
         self.machine.reboot()
         self.assert_is_back_whole()

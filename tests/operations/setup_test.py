@@ -21,6 +21,25 @@ UNIT = "etc/systemd/system/var-lib-tierswap-host.mount"
 STOPS_AT_SYSTEMD = "systemctl has failed"
 PRIVATELY = ["unshare", "--mount", "--net", "sh", "-ec",
              'for folder in lib/systemd var/lib run etc; do mount --no-mtab --bind "$0/$folder" /$folder; done; PATH=$0/bin:$PATH; exec "$@"']
+# Like systemd's, its `start` returns once the daemon has said that it is ready.
+STARTING_SYSTEMCTL = r"""#!/usr/bin/python3
+import os, pathlib, socket, subprocess, sys
+if sys.argv[1] == "start":
+    role = sys.argv[2].removeprefix("tierswap-").removesuffix(".service")
+    config = pathlib.Path(f"/etc/tierswap/{role}.toml")
+    config.write_text(config.read_text().replace("shield = true", "shield = false"))
+    notices = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    notices.bind(address := f"/run/notices{os.getpid()}")
+    daemon = subprocess.Popen(["tierswap", role, "--config", config], env=os.environ | {"NOTIFY_SOCKET": address},
+                              stdout=open(f"/run/{role}.log", "a"), stderr=subprocess.STDOUT, start_new_session=True)
+    print(-daemon.pid, file=open("/run/pids", "a"), flush=True)
+    while b"READY=1" not in notices.recv(4096):
+        pass
+"""
+CRASH = """ip link set lo up; tierswap setup "$0" --size 64MiB
+           head --bytes=4096 /dev/urandom | nbdcopy - "$(tierswap vm add disk --host 0 --size 1MiB --quota 1MiB --cluster /etc/tierswap)"
+           kill -s KILL -- $(cat /run/pids); tierswap setup "$0"
+"""
 
 
 @unittest.skipIf(os.geteuid() != 0 or run("unshare", "--mount", "--net", "true", check=False).returncode != 0, "it needs a root that may make namespaces")
@@ -120,6 +139,24 @@ class Setup(unittest.TestCase):
                 self.reset()
                 self.assertIn(STOPS_AT_SYSTEMD, self.setup(Path("/dev/disk/by-id", given), under=own_dev).stderr)
                 self.assertEqual(self.host()["nvm_device"], f"/dev/disk/by-id/{recorded}")
+
+    def test_a_repeat_just_after_a_crash_waits_for_the_lease(self) -> None:
+        (systemctl := self.root / "bin/systemctl").unlink()
+        systemctl.write_text(STARTING_SYSTEMCTL)
+        systemctl.chmod(0o755)
+        (self.root / "bin/tierswap").symlink_to(TIERSWAP)
+        done = run("unshare", "--pid", "--fork", "--kill-child", "--mount-proc", *PRIVATELY, self.root, "sh", "-ec", CRASH, self.folder, check=False)
+        self.assertEqual((done.returncode, done.stdout.count("The host runs")), (0, 2), done.stderr)
+        self.assertNotIn("trust-disk", done.stderr)
+
+    def test_no_empty_folder_takes_the_place_of_a_disk_that_is_not_mounted(self) -> None:
+        self.setup(self.folder)
+        unit = (self.root / UNIT).read_text()
+        self.assertIn(guard := f"AssertPathIsDirectory={self.folder}/host\n", unit)
+        (self.root / UNIT).write_text(unit.replace(guard, ""))  # As release 0.4.0 wrote it.
+        self.assert_refuses(STOPS_AT_SYSTEMD, self.folder)
+        (self.folder / "host").rmdir()
+        self.assert_refuses("mount that disk", self.folder)
 
     def test_a_slip_is_refused_with_its_cause(self) -> None:
         self.assert_refuses("cannot find the drive or folder", self.folder / "absent")

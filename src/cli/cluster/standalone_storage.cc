@@ -111,16 +111,41 @@ Result<StandaloneStorage> StandaloneStorage::find(const fs::path& given, const f
   return StandaloneStorage({}, real / "host", data);
 }
 
+std::string StandaloneStorage::source_in_unit() const {
+  return std::regex_replace(source_.string(), std::regex("%"), "%%");
+}
+
+// systemd would make a source that is missing, and bind that empty folder in the disk's place.
 std::string StandaloneStorage::mount_unit() const {
   return fmt::format(
-      "{}[Unit]\nDescription=tierswap: the host's data\n\n"
-      "[Mount]\nWhat={}\nWhere={}\nType=none\nOptions=bind\n",
-      kMountUnitsMark, std::regex_replace(source_.string(), std::regex("%"), "%%"), data_.string());
+      "{0}[Unit]\nDescription=tierswap: the host's data\nAssertPathIsDirectory={1}\n\n"
+      "[Mount]\nWhat={1}\nWhere={2}\nType=none\nOptions=bind\n",
+      kMountUnitsMark, source_in_unit(), data_.string());
+}
+
+bool StandaloneStorage::is_in_mount_unit() const {
+  return read_file(kMountUnit).contains("\nWhat=" + source_in_unit() + '\n');
 }
 
 bool StandaloneStorage::is_used_by(const HostConfig& host) const {
   if (!drive_.empty()) return is_same(drive_, host.nvm_device);
-  return host.nvm_device.empty() && (source_ == data_ || read_file(kMountUnit) == mount_unit());
+  return host.nvm_device.empty() && (source_ == data_ || is_in_mount_unit());
+}
+
+Result<> StandaloneStorage::check_is_there() const {
+  if (std::error_code ignored; fs::is_directory(source_, ignored)) return {};
+  return fail(Code::not_found,
+              fmt::format("the host's data is in {}, which is missing; mount that disk, and repeat "
+                          "this command",
+                          source_.string()));
+}
+
+fs::path StandaloneStorage::mount_missing_from_fstab() const {
+  fs::path point = source_;
+  if (point == data_ && read_file(kMountUnit).starts_with(kMountUnitsMark))
+    point = point.parent_path();
+  while (point != "/" && !is_mounted(point)) point = point.parent_path();
+  return point == "/" || lists_mount("/etc/fstab", point) ? fs::path() : point;
 }
 
 // A unit of ours would take the place of the operator's own mount at the next boot.
@@ -128,7 +153,7 @@ Result<> StandaloneStorage::check_mount_is_free() const {
   std::error_code ignored;
   const bool has_own_unit = read_file(kMountUnit).starts_with(kMountUnitsMark);
   if (is_mounted(data_)) {
-    if (has_own_unit && read_file(kMountUnit) != mount_unit()) {
+    if (has_own_unit && !is_in_mount_unit()) {
       return fail(Code::conflict,
                   fmt::format("{} is mounted for an earlier host; unmount it", data_.string()));
     }

@@ -23,6 +23,9 @@ class StandaloneStorage {
 
   // Whether the host, which has been set up, has its pages here.
   bool is_used_by(const HostConfig& host) const;
+  Result<> check_is_there() const;
+  // The mount that the host's data lies on, if a boot may not bring that back. Otherwise empty.
+  std::filesystem::path mount_missing_from_fstab() const;
 
   // Fails if anything is stored here, or a host could not use it. Returns the size of the host's
   // NVM: `wanted`, or a default if that is zero. It reads the whole of a drive, and writes to none.
@@ -36,7 +39,9 @@ class StandaloneStorage {
                     std::filesystem::path data)
       : drive_(std::move(drive)), source_(std::move(source)), data_(std::move(data)) {}
 
+  std::string source_in_unit() const;
   std::string mount_unit() const;
+  bool is_in_mount_unit() const;
   Result<> check_mount_is_free() const;
   Result<uint64_t> check_drive(uint64_t wanted) const;
   Result<uint64_t> check_folder(uint64_t wanted) const;

@@ -9,7 +9,10 @@
 #include <grp.h>
 #include <systemd/sd-daemon.h>
 
+#include <thread>
+
 #include "admin/health.h"
+#include "admin/tuning.h"
 #include "base/size.h"
 #include "cli/cluster/standalone_storage.h"
 #include "cli/command.h"
@@ -29,6 +32,8 @@ constexpr const char* kLock = "/run/tierswap-setup/lock";
 constexpr const char* kMachine = "127.0.0.1";
 constexpr const char* kLibvirtsGroup = "libvirt-qemu";
 constexpr uint64_t kMemoryPerDramTier = 20;  // As in docs/sizing.md: 16 GiB of 320.
+// A restarted host waits 5 s for a rival to object, and etcd may need an election first.
+constexpr Duration kLongestWaitForLease = 30s;
 
 // In the order in which they start.
 constexpr std::array kRoles{&kEtcdRole, &kHostRole};
@@ -131,6 +136,7 @@ Result<HostConfig> check_installed(const Options& options, const StandaloneStora
                     "/usr/share/doc/tierswap/standalone.md",
                     options.path));
   }
+  if (const Result<> there = storage.check_is_there(); !there) return fail(there);
   if (options.size != 0 && options.size != host->nvm)
     return refuse(fmt::format("with {}; raise `nvm` in {}", format_size(host->nvm), file.string()));
   if (!options.guest_group.empty() && options.guest_group != host->guest_group)
@@ -156,16 +162,31 @@ Result<> start_services() {
   return {};
 }
 
-Result<> report(const HostConfig& host, const std::string& path) {
+// A host that has just restarted lacks its lease for some seconds, which is no reason for an order.
+std::vector<Problem> settled_problems(Admin& admin) {
+  for (const Time until = Time::clock::now() + kLongestWaitForLease;;
+       std::this_thread::sleep_for(tuning::kAdminRetryDelay)) {
+    const ClusterView view = admin.patient_view();
+    const bool awaits_lease = std::ranges::any_of(view.hosts, [](const auto& host) {
+      return host.second && host.second->shard().awaits_lease();
+    });
+    if (!awaits_lease || Time::clock::now() >= until) return find_problems(view);
+  }
+}
+
+Result<> report(const HostConfig& host, const std::string& path, const fs::path& unlisted_mount) {
   const auto admin = Admin::open(kFolder);
   if (!admin) return fail(admin);
-  const std::vector<Problem> problems = find_problems((*admin)->patient_view());
+  const std::vector<Problem> problems = settled_problems(**admin);
   for (const Problem& problem : problems)
     fmt::print(stderr, "{}: {}: {}\n", problem.code, problem.detail, problem.advice);
   if (!is_healthy(problems))
     return fail(Code::unreachable, "the host is set up, but is not healthy; see `tierswap status`");
-  fmt::print("The host runs, with {} on {}, and starts at each boot.\n", format_size(host.nvm),
-             path);
+  fmt::print("The host runs, with {} on {}, and {}.\n", format_size(host.nvm), path,
+             unlisted_mount.empty()
+                 ? "starts at each boot"
+                 : fmt::format("starts at a boot only if {} is mounted; add that to /etc/fstab",
+                               unlisted_mount.string()));
   if (host.guest_group.empty()) {
     fmt::print(
         "Only root's QEMUs may use it, as under Proxmox. If you install libvirt, set\n"
@@ -191,7 +212,7 @@ Result<> set_up(const Options& options) {
   fmt::print(stderr, "Starting the host. The first start goes over all of its {}.\n",
              format_size(host->nvm));
   const Result<> started = start_services();
-  return started ? report(*host, options.path) : started;
+  return started ? report(*host, options.path, storage->mount_missing_from_fstab()) : started;
 }
 
 const Command kSetup([](CLI::App& program) {

@@ -102,6 +102,18 @@ class Installed(unittest.TestCase):
         self.assertIn("QEMU emulator", self.sh("dpkg --purge tierswap && test ! -L /usr/bin/qemu-system-x86_64 && qemu-system-x86_64 --version"))
         self.assertEqual(self.sh("systemctl is-active tierswap-host tierswap-etcd-member || true").split(), ["inactive"] * 2)
 
+    def test_a_swap_disk_takes_writes_while_its_guest_shuts_down(self) -> None:
+        """A unit that stops when libvirt's guests do stands in for the guest. It writes once systemd has nothing else left to stop."""
+        self.sh(f"tierswap setup {DRIVE}")
+        self.fill_a_swap_disk()
+        last_words = ("while systemctl list-jobs | grep -v guest.service | grep -q 'stop *running'; do sleep 1; done; "
+                      f"head --bytes=2M /dev/urandom >/root/kept; timeout 60 nbdcopy /root/kept '{self.uri}' && touch /root/written")
+        self.sh(f"echo {shlex.quote(last_words)} >/root/stop")
+        self.sh("systemd-run --unit=guest --remain-after-exit --property=After=tierswap-host.service --property='ExecStop=sh /root/stop' true")
+        self.machine.reboot()
+        self.sh("test -e /root/written")
+        self.assert_is_back_whole()
+
     def test_a_host_in_a_folder_waits_for_its_drive_and_can_be_removed(self) -> None:
         folder = "'/srv/100% fast'"
         self.sh(f"mkfs.ext4 {DRIVE} && mkdir {folder} && mount {DRIVE} {folder}")

@@ -456,15 +456,16 @@ Result<> Admin::check_drain_fits(PoolNodeId node) {
 Result<Removal::Report> Admin::remove_host(uint32_t id, bool force) {
   Removal removal(parts_->loop, *parts_->network, *parts_->etcd);
   const AdminConfig& config = parts_->config;
-  return parts_->loop.run(
-      removal.remove_host({id, force, id < config.hosts.size(), listed_addresses(config)}));
+  return parts_->loop.run(removal.remove_host(
+      {id, force, id < config.hosts.size(), listed_addresses(config), /*asks_who_hears_it=*/true}));
 }
 
 Result<Removal::Report> Admin::remove_pool_node(uint32_t id, bool force) {
   Removal removal(parts_->loop, *parts_->network, *parts_->etcd);
   const AdminConfig& config = parts_->config;
-  return parts_->loop.run(removal.remove_pool_node(
-      {id, force, id < config.pool_nodes.size(), listed_addresses(config)}));
+  return parts_->loop.run(
+      removal.remove_pool_node({id, force, id < config.pool_nodes.size(), listed_addresses(config),
+                                /*asks_who_hears_it=*/true}));
 }
 
 Duration Admin::default_timeout() const {

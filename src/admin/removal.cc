@@ -57,6 +57,14 @@ std::unexpected<Error> no_such_node(const std::string& node) {
               fmt::format("the cluster has no {}; `tierswap status` lists its nodes", node));
 }
 
+std::unexpected<Error> refuse_while_heard(const std::string& node, const std::string& hearer) {
+  return fail(
+      Code::conflict,
+      fmt::format("{} is not dead: it does not answer this machine, but {} hears it. Repair "
+                  "that link, or stop the node first.",
+                  node, hearer));
+}
+
 std::string describe_pool_usage(const Addresses& pool, const Replies& replies) {
   uint64_t used = 0;
   for (const auto& [node, reply] : replies) used += reply.host_usage().used_bytes();
@@ -125,6 +133,10 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
   std::set<std::string> addresses;
   if (hosts->contains(host)) addresses.insert(hosts->at(host));
   if (order.listed_addresses.contains(host)) addresses.insert(order.listed_addresses.at(host));
+  if (order.asks_who_hears_it) {
+    if (const Result<> unheard = co_await check_nobody_hears(order.id, addresses, pool); !unheard)
+      co_return fail(unheard);
+  }
   // The host is asked last, since a guest may attach while a silent pool node is waited for.
   const Replies usage = co_await ask_all(pool, usage_request(order.id));
   std::vector<pb::Reply> own;
@@ -177,6 +189,37 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
                              own.empty() || vms.empty()
                                  ? "If the host is dead for good, add --force."
                                  : "Remove them with `tierswap vm rm`, or add --force."));
+}
+
+// Only the link from this machine may be down. A living host asks each pool node for something
+// every few seconds, and one that swaps also moves its root in etcd.
+Task<Result<>> Removal::check_nobody_hears(uint32_t id, std::set<std::string> addresses,
+                                           Addresses pool) {
+  const std::string host = host_name(id);
+  const Time since = loop_.now() + tuning::kLastWordsTime;
+  const Time until = since + tuning::kLongestSilenceOfAHost;
+  if (!(co_await ask_host(host, addresses)).empty()) co_return {};
+  const Result<pb::DiskRecord> before = co_await registry_.disk(host);
+  if (!before) co_return fail(before);
+  std::optional<std::string> hearer;
+  for (Retry retry(loop_, tuning::kRemovalListenRetry); !hearer;) {
+    co_await retry.wait();
+    const Time asked_at = loop_.now();
+    bool may_be_heard_yet = false;
+    for (const auto& [node, reply] : co_await ask_all(pool, usage_request(id))) {
+      if (!reply.host_usage().has_heard_ms_ago()) continue;
+      const Duration ago = std::min<uint64_t>(reply.host_usage().heard_ms_ago(), UINT32_MAX) * 1ms;
+      if (asked_at - ago > since) hearer = node;
+      may_be_heard_yet |= ago < tuning::kLongestSilenceOfAHost;
+    }
+    const Result<pb::DiskRecord> now = co_await registry_.disk(host);
+    if (!now) co_return fail(now);
+    if (now->ledger_root() != before->ledger_root()) hearer = "etcd";
+    if (!hearer && (!may_be_heard_yet || asked_at >= until)) co_return {};
+  }
+  // It may have just come back, and can then speak for itself.
+  if (!(co_await ask_host(host, addresses)).empty()) co_return {};
+  co_return refuse_while_heard(host, *hearer);
 }
 
 Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
@@ -261,6 +304,11 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
     report.push_back(
         fmt::format("Other pool nodes have read their copies of all that {} held.", node));
   } else {
+    for (const auto& [name, reply] : survey.replies) {
+      const auto& reached = reply.host_status().shard().reachable_pool_nodes();
+      if (order.asks_who_hears_it && std::ranges::count(reached, order.id) > 0)
+        co_return refuse_while_heard(node, name);
+    }
     report = describe_risk(node, survey);
   }
   if (!order.force) {

@@ -29,6 +29,9 @@ struct RemovalOrder {
   // first start, and after a restore may lack it or have a former one. A running node must not be
   // taken for dead then.
   std::map<std::string, std::string> listed_addresses;
+  // Whether a silent node that other nodes hear is refused, as it is for every operator. The
+  // simulator turns no such node away, since retiring one that nobody has heard must be safe too.
+  bool asks_who_hears_it = false;
 };
 
 class Removal {
@@ -52,6 +55,7 @@ class Removal {
 
   void begin(std::string node);
   Task<Result<Report>> check_host(RemovalOrder order, Addresses pool);
+  Task<Result<>> check_nobody_hears(uint32_t id, std::set<std::string> addresses, Addresses pool);
   Task<Result<Report>> check_pool_node(RemovalOrder order, Roster roster, Addresses pool,
                                        std::optional<Registry::Check>& check);
   Task<RiskSurvey> survey_for(std::string node, Addresses nodes, bool is_forced);

@@ -47,6 +47,13 @@ constexpr RetryPolicy kDrainCheckRetry{.delay = kAdminRetryDelay, .timeout = 10s
 // for this long. A shorter time would mistake a restart for death.
 constexpr RetryPolicy kRemovalAnswerRetry{.delay = kAdminRetryDelay, .timeout = 2s};
 
+// `host rm` of a silent host listens this long for signs of life. An idle host asks each pool node
+// for its grant every 5 to 15 s. What was sent before its death may arrive a little later.
+constexpr Duration kLongestSilenceOfAHost = 16s;
+constexpr Duration kLastWordsTime = 1s;
+// A host that swaps moves its root in etcd within each such delay.
+constexpr RetryPolicy kRemovalListenRetry{.delay = 2s};
+
 // How long `pool rm` waits for the hosts' next inventories, before it says that it cannot tell what
 // a dead node would cost. A host takes one at least every 15 s.
 constexpr RetryPolicy kRemovalInventoryRetry{.delay = 500ms, .timeout = 20s};

@@ -1,32 +1,27 @@
 """By default, the metrics port tells another machine nothing of any one VM."""
 
-import ctypes
-import os
 import subprocess
 import sys
 import unittest
 
 from tests.harness.cluster import Cluster
+from tests.harness.own_network import own_network
 from tests.harness.processes import run
 
-CLONE_NEWNET = 1 << 30
 OWN, STRANGER, PORT = "192.0.2.1", "192.0.2.2", 7401
 FETCH = "import sys, urllib.request as web; print(web.build_opener(web.ProxyHandler({})).open(sys.argv[1]).read().decode())"
 
 
-@unittest.skipIf(os.geteuid() != 0 or run("unshare", "--net", "true", check=False).returncode != 0, "it needs a root that may make namespaces")
 class TwoMachines(unittest.TestCase):
     """Each is a network namespace. The test itself moves into the host's."""
 
     def setUp(self) -> None:
-        libc = ctypes.CDLL(None)
-        self.addCleanup(libc.setns, self.enterContext(open("/proc/thread-self/ns/net")).fileno(), CLONE_NEWNET)
-        self.assertEqual(libc.unshare(CLONE_NEWNET), 0)
+        self.enterContext(own_network())
         other = self.enterContext(subprocess.Popen(["unshare", "--net", "sh", "-c", "echo && exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE))
         assert other.stdout
         other.stdout.readline()
         self.elsewhere = "nsenter", "--net", f"--target={other.pid}"
-        run("ip", "-batch", "-", input=f"link set lo up\nlink add near up type veth peer far netns {other.pid}\naddress add {OWN}/24 dev near\n")
+        run("ip", "-batch", "-", input=f"link add near up type veth peer far netns {other.pid}\naddress add {OWN}/24 dev near\n")
         run(*self.elsewhere, "ip", "-batch", "-", input=f"link set far up\naddress add {STRANGER}/24 dev far\n")
         self.cluster = self.enterContext(Cluster(pool_nodes=0, etcd_nodes=1))
         self.cluster.add_vm("tenant")

@@ -1,6 +1,7 @@
 """The runbook's blocks of commands lose no page when they are pasted twice, are interrupted, or lack a tool."""
 
 import os
+import shutil
 import unittest
 from pathlib import Path
 
@@ -54,6 +55,19 @@ class Copying(RunbookTest):
         self.cluster.restart(HOST)
         self.cluster.wait_healthy()
         self.assert_pages_are_right()
+
+    def test_the_presets_come_along(self) -> None:
+        preset = "vm", "preset", "3dd750ce-0910-44d0-9493-525c0be4e600", "--host=0"
+        self.cluster.restart(HOST)
+        self.cluster.wait_healthy()
+        self.cluster.command(*preset, "--unpaged")
+        before = self.cluster.command(*preset).stdout
+        self.cluster.kill(HOST)
+        self.assertTrue(self.copy())
+        self.cluster.wipe(HOST)
+        shutil.copytree(self.new.parent, self.old.parent, dirs_exist_ok=True)
+        self.serve_from_the_copy()
+        self.assertEqual(self.cluster.command(*preset).stdout, before)
 
     def test_a_second_run_leaves_the_copy_alone(self) -> None:
         self.assertEqual([self.copy(), self.copy()], [True, False])

@@ -4,11 +4,11 @@
 
 **Cause.** `init` and `pool add` compared addresses with their ports.
 
-**Fix.** Both refuse a pool node on a machine that has one. They compare names and IP addresses in any spelling. `up` and the laboratory's `bench init` are for trials, and are exempt.
+**Fix.** Both refuse a pool node on a machine that has one. They compare names and IP addresses in any spelling. `up` and the laboratory's `bench init` are for trials, and are exempt. For a cluster that has this layout already, `status` reports SHARED_MACHINE.
 
 We considered choosing pairs by machine. That would reach the uploader, repair, rebalancing and the accounts of capacity, for a layout that md or LVM gives with one node.
 
-**Test.** `input_test`.
+**Test.** `input_test`, and `shared_machine_test`.
 
 **Cost.** A second drive in a pool machine needs md or LVM.
 

@@ -29,6 +29,7 @@ struct NewVm {
 struct ClusterView {
   std::map<uint32_t, Result<pb::HostStatus>> hosts;
   std::map<uint32_t, Result<pb::PoolNodeStatus>> pool_nodes;
+  std::map<uint32_t, std::string> pool_addresses;  // Of the nodes that answered.
   std::map<uint32_t, Result<>> etcd_members;
   std::map<std::string, std::string> releases;  // Of the nodes that answered, by their names.
   // etcd's records of the VMs whose shards are down or recovering.

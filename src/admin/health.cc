@@ -6,6 +6,7 @@
 #include <set>
 
 #include "admin/tuning.h"
+#include "base/address.h"
 #include "base/limits.h"
 #include "base/size.h"
 #include "registry/registry.h"
@@ -92,6 +93,8 @@ constexpr ProblemKind kPoolUnused{"POOL_UNUSED",
                                   "host's config, and restart it."};
 constexpr ProblemKind kSingleCopies{"SINGLE_COPIES",
                                     "Stop no other pool node until repair has finished."};
+constexpr ProblemKind kSharedMachine{
+    "SHARED_MACHINE", "That machine's loss would cost pages. Drain and retire one of the two."};
 constexpr ProblemKind kDraining{"DRAINING", "Keep the node running until it has drained."};
 constexpr ProblemKind kHostDraining{
     "HOST_DRAINING",
@@ -181,6 +184,7 @@ class ProblemFinder {
       answer ? examine(view, *answer) : report(kPoolNodeDown, answer.error().message);
       if (answer && answer->state() == pb::PoolMember::ACTIVE) active_pool_nodes_.insert(id);
     }
+    examine_machines(view);
     for (const auto& [id, answer] : view.hosts) {
       node_ = host_name(id);
       if (!answer) {
@@ -367,6 +371,20 @@ class ProblemFinder {
     if (node.damaged_segments() > 0 && node.recent().corruptions() == 0)
       report(kCorruption,
              fmt::format("{} segments could not be repaired", node.damaged_segments()));
+  }
+
+  // A trial has all of its nodes on 127.0.0.1.
+  void examine_machines(const ClusterView& view) {
+    std::map<std::string, uint32_t> first_on;
+    for (const auto& [id, address] : view.pool_addresses) {
+      const std::string machine = canonical_host(parse_address(address).value_or(Address{}).host);
+      if (!active_pool_nodes_.contains(id) || machine == "127.0.0.1") continue;
+      const uint32_t first = first_on.try_emplace(machine, id).first->second;
+      if (first == id) continue;
+      node_ = node_name(PoolNodeId{id});
+      report(kSharedMachine,
+             fmt::format("runs on {}, as {} does", machine, node_name(PoolNodeId{first})));
+    }
   }
 
   void examine_pin_search(const pb::HostStatus& host) {

@@ -150,9 +150,13 @@ class StatusPoll {
     --open_host_calls_;
   }
 
-  Task<> ask_pool_node(uint32_t id, const std::string& address) {
-    return ask(view_.pool_nodes, id, node_name(PoolNodeId{id}), address,
-               &pb::Reply::pool_node_status);
+  Task<> ask_pool_node(uint32_t id, std::string address) {
+    const auto has_answered = [&] {
+      return view_.pool_nodes.contains(id) && view_.pool_nodes.at(id);
+    };
+    co_await ask(view_.pool_nodes, id, node_name(PoolNodeId{id}), address,
+                 &pb::Reply::pool_node_status);
+    if (has_answered()) view_.pool_addresses.try_emplace(id, std::move(address));
   }
 
   // Only a member that votes, and is in touch with a quorum, answers a read.

@@ -1,6 +1,8 @@
 """Input as people type it works, or is refused with its cause and changes nothing."""
 
 import re
+import subprocess
+import sys
 import tempfile
 import tomllib
 import unittest
@@ -8,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from tests.harness.cluster import Cluster
-from tests.harness.processes import tierswap
+from tests.harness.processes import TIERSWAP, tierswap, wait_until
 
 
 class Machines(unittest.TestCase):
@@ -56,6 +58,21 @@ class Machines(unittest.TestCase):
         self.assertIn("is not a machine", self.add("host", "--machine=ssh://a").stderr)
         self.assertIn("with --machine", self.add("host").stderr)
         self.assertEqual(self.admin(), before)
+
+    def test_up_kills_no_daemon_of_a_cluster_that_init_made(self) -> None:
+        """A process that holds the host's lock stands in for its daemon."""
+        self.init(data=str(self.folder), runtime=str(self.folder / "run"), host_nvm="32MiB", pool_node_nvm="32MiB")
+        (self.folder / "run/host").mkdir(parents=True)
+        holds_lock = "import fcntl, sys; fcntl.lockf(lock := open(sys.argv[1], 'w'), fcntl.LOCK_EX); print(flush=True); sys.stdin.read()"
+        daemon = self.enterContext(subprocess.Popen([sys.executable, "-c", holds_lock, self.folder / "run/host/lock"], stdin=subprocess.PIPE,
+                                                    stdout=subprocess.PIPE))
+        assert daemon.stdout
+        daemon.stdout.readline()
+        up = self.enterContext(subprocess.Popen([TIERSWAP, "up", "--dir", self.folder], stderr=subprocess.PIPE, text=True))
+        self.addCleanup(up.terminate)
+        wait_until(lambda: up.poll() is not None or daemon.poll() is not None, "one of them to end")
+        self.assertIsNone(daemon.poll())
+        self.assertIn("give `up` a folder of its own", up.communicate()[1])
 
     def test_no_machine_gets_two_pool_nodes(self) -> None:
         for pair in "127.0.0.2,127.0.0.2:7510", "pool.test,POOL.test.:7510", "fd00::2,[FD00:0::2]:7510", "localhost,127.0.0.1:7510":

@@ -71,11 +71,17 @@ Result<> LocalCluster::Parts::lay_out(const ClusterPlan& plan) {
   if (!folder.holds_cluster()) {
     if (Result<> created = create_local_configs(directory, plan, ports); !created) return created;
   }
+  const Result<AdminConfig> admin = folder.read_admin();
+  if (!admin) return fail(admin);
+  // Its daemons may run from this folder, and would be killed as leftovers.
+  if (!is_local_cluster(admin->cluster)) {
+    return fail(Code::invalid, directory.string() +
+                                   " was made by `init` or `setup`, for another machine or for "
+                                   "systemd; give `up` a folder of its own");
+  }
   // Each node's own runtime folder still decides who may enter it.
   if (std::error_code ignored; !plan.guest_group.empty())
     fs::permissions(directory / "run", fs::perms::others_exec, fs::perm_options::add, ignored);
-  const Result<AdminConfig> admin = folder.read_admin();
-  if (!admin) return fail(admin);
   cluster = admin->cluster;
   auto found = read_local_nodes(directory);
   if (!found) return fail(found);

@@ -12,14 +12,16 @@ from tests.harness.nbd_client import PAGE, NbdClient
 from tests.harness.processes import wait_until
 
 
-class UnsavedCopy(BareGuestTest):
+class MirroredDisk(BareGuestTest):
+    target_options: tuple[str, ...] = ()
+
     def setUp(self) -> None:
         """Takes libvirt's steps, until the mirror is ready."""
         self.start_cluster(hosts=1)
         self.restart_host(write_timeout_s=5)
         disk = {"driver": "nbd", "node-name": "swap", "server": {"type": "unix", "path": "/elsewhere"},
                 "export": f"tierswap=swap,size={4 * MIB},quota={4 * MIB}", "discard": "unmap"}
-        self.target = self.boot("web", "-blockdev", json.dumps(disk), *RESUMING)
+        self.target = self.boot("web", "-blockdev", json.dumps(disk), *RESUMING, *self.target_options)
         self.export = str(self.cluster.scratch / "disks")
         self.target.monitor("nbd-server-start", addr={"type": "unix", "data": {"path": self.export}})
         self.target.monitor("block-export-add", type="nbd", id="copy", name="", writable=True, **{"node-name": "swap"})
@@ -46,6 +48,10 @@ class UnsavedCopy(BareGuestTest):
         failing = in_background(lambda: wait_until(has_failed_after_a_write, "the copy to fail"))
         wait_until(failing.done, "the copy to fail")
         failing.result()
+
+
+class UnsavedCopy(MirroredDisk):
+    target_options = "-chardev", "null,id=charmonitor"  # The target takes its manager for libvirt, and leaves the last word to it.
 
     def migrate(self) -> None:
         stream = f"unix:{self.cluster.scratch}/stream"

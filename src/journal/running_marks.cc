@@ -26,7 +26,7 @@ Task<Result<>> RunningMarks::check() {
   if (has_gone_back_)
     co_return fail(Code::lost, "this host's disk has lost writes since its daemon started");
   if (loop_.now() < doubt_until_)
-    co_return fail(Code::lost, "this host's disk has just failed to read its writes back");
+    co_return fail(Code::io, "this host's disk has just failed to read its writes back");
   co_return {};
 }
 

@@ -19,7 +19,8 @@ class RunningMarks {
  public:
   RunningMarks(Loop& loop, Nvm& nvm) : loop_(loop), nvm_(nvm), read_back_(loop) {}
 
-  // Whether every write that was watched is still on the disk. The next ones are watched too.
+  // Whether every write that was watched is still on the disk. The next ones are watched too. It
+  // fails with `lost` if one is not, and with `io` for a while after one could not be read.
   Task<Result<>> check();
   bool is_watching() const { return loop_.now() < watch_until_; }
   // As in Nvm, one call at a time. `marks` are as the start has written them.

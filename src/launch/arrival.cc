@@ -80,21 +80,26 @@ struct Guard {
   Fd file;
 };
 
-// While the guest is loaded and not yet resumed, an incomplete copy is left to QEMU, which refuses
-// it and tells libvirt why. But it does so only once, and obeys the next order to resume.
-Result<> check_guard(const Guard& guard, bool is_left_to_qemu) {
-  // A daemon that has lost its disk says so in the guards before it serves.
-  const Result<> serves = await_host(std::filesystem::path(guard.socket).parent_path());
-  if (!serves) return serves;
+constexpr const char* kNotCopied = "the swap disk was not copied";
+
+// `lost` and `conflict` are certain. Any other failure leaves it open whether the pages are there.
+bool is_certain(const Error& error) {
+  return error.code == Code::lost || error.code == Code::conflict;
+}
+
+Result<> check_guard(const Guard& guard, bool accepts_incomplete_copy) {
   const Result<attach::CopyState> state = attach::read_guard(guard.socket);
   if (!state) return fail(state);
   struct stat file{};
-  if (*state == attach::CopyState::lost || ::fstat(guard.file.get(), &file) != 0 ||
-      file.st_nlink == 0) {
+  if (::fstat(guard.file.get(), &file) != 0) return fail_errno("cannot look at a guard");
+  if (*state == attach::CopyState::lost || file.st_nlink == 0)
     return fail(Code::lost, "this host has lost pages that it was sent");
-  }
-  if (is_left_to_qemu || *state == attach::CopyState::complete) return {};
-  return fail(Code::conflict, "the swap disk was not copied");
+  if (accepts_incomplete_copy || *state == attach::CopyState::complete) return {};
+  return fail(Code::conflict, kNotCopied);
+}
+
+void explain_refusal(std::string_view reason) {
+  tell_user("tierswap: {}, so the guest cannot run here\n", reason);
 }
 
 // The checking process. QEMU's main thread writes each event and each answer, and is stopped there:
@@ -114,7 +119,9 @@ class Watcher {
     for (; await_stop(); ::kill(qemu_, SIGCONT)) {
       read_messages();
       if (std::exchange(must_check_, false) && !may_go_on()) return;
-      if (is_over_) return approve();
+      // A guest without its swap disk is watched until it is resumed, however long that takes.
+      if (is_shutting_down_ || (has_arrived_ && !has_incomplete_copy())) return approve();
+      if (is_resuming_) return explain_refusal(kNotCopied);
     }
   }
 
@@ -123,8 +130,10 @@ class Watcher {
   // it can be read just before its signal is sent.
   bool await_stop() {
     for (;;) {
-      if (Clock::now() >= next_question_) ask_for_capabilities();
-      if (Clock::now() >= next_reminder_) remind_hosts();
+      if (!has_arrived_) {
+        if (Clock::now() >= next_reminder_) remind_hosts();
+        if (Clock::now() >= next_question_) ask_qemu();
+      }
       pollfd news{.fd = monitor_.get(), .events = POLLIN};
       ::poll(&news, 1, tuning::kArrivalPollInterval / 1ms);
       if ((news.revents & ~POLLIN) != 0) return false;
@@ -140,10 +149,22 @@ class Watcher {
     return false;
   }
 
-  void ask_for_capabilities() {
-    constexpr std::string_view kQuestion = R"({"execute": "query-migrate-capabilities"})";
-    ::send(monitor_.get(), kQuestion.data(), kQuestion.size(), MSG_NOSIGNAL);
+  // One question is under way at a time. Its answer stops QEMU, and so allows a check.
+  void ask_qemu() {
+    next_question_ = Clock::now() + tuning::kArrivalRecheckInterval;
+    if (manager_ == Manager::libvirt ? !is_loaded_ : !is_check_due_ && !shows_trouble()) return;
+    const char* command =
+        manager_ == Manager::libvirt ? "query-migrate-capabilities" : "query-migrate";
+    const std::string question = Json{{"execute", command}, {"id", 1}}.dump();
+    ::send(monitor_.get(), question.data(), question.size(), MSG_NOSIGNAL);
     next_question_ = Clock::time_point::max();
+    is_check_due_ = false;
+  }
+
+  bool shows_trouble() const {
+    return loss_ || !std::ranges::all_of(guards_, [](const Guard& guard) {
+             return check_guard(guard, /*accepts_incomplete_copy=*/false).has_value();
+           });
   }
 
   // Each check of a host's disk has it watch its next writes. The next daemon would not know of a
@@ -155,13 +176,15 @@ class Watcher {
       if (host) {
         pollfd answer{.fd = host.get(), .events = POLLIN};
         if (::poll(&answer, 1, 0) <= 0) continue;
-        if (const Result<Vm> checked = receive_answer(host); failed_with(checked, Code::lost))
-          loss_ = checked.error();
+        const Result<Vm> checked = receive_answer(host);
+        if (failed_with(checked, Code::lost)) loss_ = checked.error();
+        if (failed_with(checked, Code::io)) doubt_ = checked.error();
       }
       host = connect_to_launch_socket(folder);
       if (host) send_request(host, {});
     }
     next_reminder_ = Clock::now() + tuning::kArrivalReminderInterval;
+    is_check_due_ = true;
   }
 
   void read_messages() {
@@ -174,39 +197,80 @@ class Watcher {
   }
 
   void follow(Json& message) {
-    if (message["event"] == "RESUME") {
-      must_check_ = is_resuming_ = is_over_ = true;
-    } else if (message["event"] == "MIGRATION" && message["data"]["status"] == "active") {
-      must_check_ = true;
-    } else if (message["event"] == "MIGRATION" && message["data"]["status"] == "completed") {
-      must_check_ = is_loaded_ = true;
-      next_question_ = Clock::now();
-    } else if (manager_ == Manager::libvirt && message["return"].is_array() &&
-               is_undecided(message["return"])) {
-      must_check_ = true;
-      next_question_ = Clock::now() + tuning::kArrivalRecheckInterval;
-    } else if (message["event"] == "SHUTDOWN" ||
-               (message["return"].is_array() && !has_incomplete_copy())) {
-      is_over_ = true;
+    if (message["event"] == "MIGRATION") {
+      follow_migration(message["data"]["status"]);
+    } else if (message["event"] == "RESUME") {
+      must_check_ |= !has_arrived_ && is_source_held();
+      has_arrived_ = is_resuming_ = true;
+    } else if (message["event"] == "SHUTDOWN") {
+      is_shutting_down_ = true;
+    } else if (message.contains("id") && !has_arrived_) {
+      follow_answer(message["return"]);
     }
   }
 
-  // Such a guest is watched until it is resumed, however long it stays paused.
+  void follow_migration(const Json& status) {
+    if (has_arrived_) return;  // The guest is moving on.
+    has_events_ = true;
+    if (status == "active") must_check_ = true;
+    if (status != "completed") return;
+    must_check_ |= is_source_held();
+    is_loaded_ = true;
+    has_arrived_ = manager_ != Manager::libvirt;
+    next_question_ = Clock::now();
+  }
+
+  void follow_answer(Json& answer) {
+    next_question_ = Clock::now() + tuning::kArrivalRecheckInterval;
+    if (manager_ == Manager::libvirt) {
+      has_arrived_ = answer.is_array() && !is_undecided(answer);
+      must_check_ |= !has_arrived_;
+    } else {
+      has_arrived_ = answer["status"] == "completed";
+      must_check_ |= answer["status"] == "active" || (!has_arrived_ && loss_);
+    }
+  }
+
+  // Whether the source is sure to outlast a failure of this QEMU, until the guest has arrived.
+  // Otherwise it may have sent its last bytes while they still wait in a socket.
+  bool is_source_held() const {
+    return manager_ == Manager::libvirt || (manager_ == Manager::user && has_events_);
+  }
+
   bool has_incomplete_copy() const {
     return std::ranges::any_of(guards_, [](const Guard& guard) {
       return attach::read_guard(guard.socket) == attach::CopyState::incomplete;
     });
   }
 
-  // Tells the user why not.
+  // Tells the user why not. If the source is not held, a doubt only keeps QEMU stopped, and so the
+  // rest of the guest at its source.
   bool may_go_on() const {
-    return std::ranges::all_of(guards_, [this](const Guard& guard) {
-      const Result<> checked =
-          loss_ ? std::unexpected(*loss_) : check_guard(guard, is_loaded_ && !is_resuming_);
-      if (!checked)
-        tell_user("tierswap: {}, so the guest cannot run here\n", checked.error().message);
-      return checked.has_value();
-    });
+    for (bool is_first = true;; is_first = false) {
+      const Result<> checked = check();
+      if (checked) return true;
+      if (is_source_held() || is_certain(checked.error())) {
+        explain_refusal(checked.error().message);
+        return false;
+      }
+      if (is_first) tell_user("tierswap: the migration waits: {}\n", checked.error().message);
+      pollfd end_of_qemu{.fd = monitor_.get()};
+      if (::poll(&end_of_qemu, 1, tuning::kArrivalReminderInterval / 1ms) > 0) return false;
+    }
+  }
+
+  // Once libvirt's guest is loaded, an incomplete copy is left to QEMU, which refuses it and tells
+  // libvirt why. But it does so only once, and obeys the next order to resume.
+  Result<> check() const {
+    if (loss_) return std::unexpected(*loss_);
+    if (doubt_ && is_source_held()) return std::unexpected(*doubt_);
+    for (const Guard& guard : guards_) {
+      // A daemon that has lost its disk says so in the guards before it serves.
+      Result<> checked = await_host(std::filesystem::path(guard.socket).parent_path());
+      if (checked) checked = check_guard(guard, manager_ == Manager::libvirt && is_loaded_);
+      if (!checked) return checked;
+    }
+    return {};
   }
 
   // If it dies before the last step, QEMU is killed rather than left stopped.
@@ -226,12 +290,16 @@ class Watcher {
   std::string line_;
   std::map<std::filesystem::path, Fd> reminders_;  // Each host has one under way.
   std::optional<Error> loss_;
-  Clock::time_point next_question_ = Clock::time_point::max();
+  std::optional<Error> doubt_;  // A loss could have gone unseen while the disk failed its reads.
+  Clock::time_point next_question_;
   Clock::time_point next_reminder_;  // At once, since a swap disk is copied before any event.
-  bool must_check_ = false;          // Before QEMU goes on.
+  bool is_check_due_ = false;
+  bool must_check_ = false;  // Before QEMU goes on.
+  bool has_events_ = false;
   bool is_loaded_ = false;
+  bool has_arrived_ = false;  // The source may end, so no later check may begin.
   bool is_resuming_ = false;
-  bool is_over_ = false;
+  bool is_shutting_down_ = false;
 };
 
 }  // namespace

@@ -15,18 +15,23 @@ namespace tierswap::launch {
 // Denies this process a userfaultfd. QEMU then refuses post-copy, before anything is sent.
 Result<> refuse_post_copy();
 
-// Who ends the source. A user may do so as soon as the target says that it has loaded the guest.
-enum class Manager : uint8_t { libvirt, user };
+// Who ends the source, and so until when a failure of the target costs the guest nothing.
+enum class Manager : uint8_t {
+  libvirt,  // Once it has resumed the guest here, or accepted it as a paused one.
+  user,     // As soon as the target says that it has loaded the guest.
+  proxmox,  // As soon as the source has sent its last byte, which the target cannot see.
+};
 
 // Starts a process that follows the migration on a QEMU monitor of its own, and kills QEMU if a
 // disk is incomplete or the host has lost pages. `sockets` are those of the guest's swap disks and
 // paged RAM. Returns QEMU's end of the monitor.
 //
 // It checks as the guest's state begins to arrive, by when libvirt has finished the first pass over
-// each disk. It checks again when all is loaded. Under libvirt it goes on until the guest is
-// resumed or accepted as a paused one. A guest whose copy has missed a write is watched until it is
-// resumed. Each check waits for the host daemon, since only that can tell whether the disk is still
-// there.
+// each disk, and for the last time before the manager may end the source. Other managers than
+// libvirt may turn QEMU's events off, so it also checks each second until QEMU has loaded the
+// guest. Each check waits for the host daemon, since only that can tell whether the disk is still
+// there. After the last one, only a guest whose copy has missed a write is watched: it is killed
+// rather than resumed.
 //
 // No migration gets past a check that is slow or dead. The kernel stops QEMU at each write to that
 // monitor, until the check has read it, and kills it if the check ends without approving.

@@ -127,5 +127,27 @@ class UnsavedCopy(MirroredDisk):
         self.assertEqual(written.result(), 0, "its write is refused")
 
 
+class IgnoredByItsManager(MirroredDisk):
+    def test_the_migration_fails_while_the_source_can_carry_on(self) -> None:
+        """The manager turns events off, ignores the mirror's error, and would end the source once that had sent everything."""
+        self.target.monitor("migrate-set-capabilities", capabilities=[{"capability": "events", "state": False}])
+        self.source.monitor("migrate-set-capabilities", capabilities=[{"capability": "pause-before-switchover", "state": True}])
+        away = self.cut_target_off()
+        self.write_until_the_copy_fails()
+        self.cluster.restart(*away)
+        stream = f"unix:{self.cluster.scratch}/stream"
+        self.target.monitor("migrate-incoming", uri=stream)
+        self.source.monitor("migrate", uri=stream)
+        wait_until(lambda: self.target.process.poll(), "the target to end")
+        self.assertIn("the swap disk was not copied", self.target.process.communicate()[1])
+
+        def has_failed() -> bool:
+            self.source.ask("migrate-continue", state="pre-switchover")
+            return bool(self.source.monitor("query-migrate")["status"] == "failed")
+
+        wait_until(has_failed, "the migration to fail")
+        self.source.monitor("cont")
+
+
 if __name__ == "__main__":
     unittest.main()

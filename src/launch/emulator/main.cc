@@ -178,14 +178,17 @@ Result<Ram> page_ram(QemuCommand& command, const Call& call, const pb::VmLimits&
 Result<std::vector<std::string>> guard_arrival(const QemuCommand& command,
                                                const std::vector<std::string>& sockets,
                                                bool is_paged) {
-  const bool is_proxmox = command.starter() == Starter::proxmox;
-  const Result<int> monitor = watch_arrival(
-      sockets, is_paged, is_proxmox ? Manager::user : Manager::libvirt, command.daemonizes());
+  const Starter starter = command.starter();
+  const Manager manager = starter == Starter::libvirt   ? Manager::libvirt
+                          : starter == Starter::proxmox ? Manager::proxmox
+                                                        : Manager::user;
+  const Result<int> monitor = watch_arrival(sockets, is_paged, manager, command.daemonizes());
   if (!monitor) return fail(monitor);
   // Paged RAM needs a userfaultfd first, and its library then refuses any other.
   if (const Result<> refused = is_paged ? Result<>() : refuse_post_copy(); !refused)
     return fail(refused);
-  return is_proxmox ? monitor_options_for_any_qemu(*monitor) : monitor_options(*monitor);
+  return starter == Starter::libvirt ? monitor_options(*monitor)
+                                     : monitor_options_for_any_qemu(*monitor);
 }
 
 // Returns QEMU's command line.

@@ -29,6 +29,8 @@ inline constexpr const char* kArrivalLifeline = "TIERSWAP_ARRIVAL_LIFELINE";
 // If it is set, a request for post-copy gives a pre-copy. It is 1 if the guest comes from a QEMU
 // that does the same. See preload/post_copy.h.
 inline constexpr const char* kSourceNeverSwitches = "TIERSWAP_SOURCE_NEVER_SWITCHES";
+// "vmx" or "svm", for a guest that an earlier release paged. See preload/former_processor.h.
+inline constexpr const char* kWithheldFeature = "TIERSWAP_WITHHELD_FEATURE";
 // A file that QEMU is told to read its configuration from, and that the library stands in for. So
 // the library knows QEMU from the programs that start it.
 inline constexpr const char* kConfigFile = "TIERSWAP_CONFIG_FILE";

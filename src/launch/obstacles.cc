@@ -4,42 +4,66 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
-#include <regex>
 
+#include "attach/hazards.h"
+#include "base/limits.h"
 #include "launch/qemu_command.h"
 
 namespace tierswap::launch {
 namespace {
 
-// Devices and back ends that write to the RAM without a fault, by the start of their names.
-struct Hazard {
-  std::string_view prefix;
-  const char* reason;
-};
-constexpr const char* kMapsRam =
-    "another process would map the RAM, and see zeros where pages are swapped out";
-constexpr const char* kPinsRam = "the device could write to a page that is evicted";
+using attach::kMapsRam;
+using attach::kPinsRam;
+using attach::Subject;
+
 constexpr const char* kIsHuge = "pages are evicted 4 KiB at a time";
 constexpr const char* kIsFile = "the RAM is in a file, such as one of huge pages";
-constexpr std::array kHazards{
-    Hazard{"vhost-user", kMapsRam},   Hazard{"virtio-blk-vhost-user", kMapsRam},
-    Hazard{"vfio-user", kMapsRam},    Hazard{"x-pci-proxy-dev", kMapsRam},
-    Hazard{"vfio", kPinsRam},         Hazard{"vhost-scsi", kPinsRam},
-    Hazard{"vhost-vdpa", kPinsRam},   Hazard{"virtio-blk-vhost-vdpa", kPinsRam},
-    Hazard{"scsi-generic", kPinsRam}, Hazard{"scsi-block", kPinsRam},
+
+// The options that can ask for a row of attach/hazards.h.
+struct HazardousOption {
+  const char* name;
+  const char* implied_key;
+  Subject subject;
 };
+constexpr auto kHazardousOptions = std::to_array<HazardousOption>({
+    {"device", "driver", Subject::device},
+    {"netdev", "type", Subject::netdev},
+    {"nic", "type", Subject::netdev},
+    {"blockdev", "driver", Subject::blockdev},
+    {"drive", "", Subject::blockdev},
+    {"object", "qom-type", Subject::object},
+    {"incoming", "uri", Subject::migration},
+});
+
+bool depends_on(const std::string& feature, const std::string& other) {
+  static const std::set<std::string> kOfSvm{
+      "avic",          "decodeassists", "flushbyasid",     "gmet",        "lbrv",
+      "npt",           "nrip-save",     "pause-filter",    "pfthreshold", "svm-lock",
+      "svme-addr-chk", "tsc-scale",     "v-vmsave-vmload", "vgif",        "vmcb-clean",
+      "vnmi"};
+  return other == "svm" ? kOfSvm.contains(feature) : feature.starts_with("vmx-");
+}
 
 }  // namespace
 
-std::optional<QemuCommand::Obstacle> QemuCommand::find_obstacle() const {
-  for (const auto& [option, key] : {std::pair{"device", "driver"}, std::pair{"blockdev", "driver"},
-                                    std::pair{"netdev", "type"}, std::pair{"nic", "type"}}) {
-    for (const std::string& kind : values(option, key, key)) {
-      for (const Hazard& hazard : kHazards) {
-        if (kind.starts_with(hazard.prefix)) return Obstacle{kind, hazard.reason};
+std::optional<QemuCommand::Obstacle> QemuCommand::find_hazard() const {
+  for (const auto& [option, implied_key, subject] : kHazardousOptions) {
+    for (const Properties& properties : options(option, implied_key)) {
+      for (const auto& [key, value] : properties) {
+        if (const auto hazard = attach::find_hazard(subject, key, value))
+          return Obstacle{is_on(value) ? hazard->name : value, hazard->reason};
       }
     }
   }
+  for (const std::string& mode : values("global", "", "migration.mode")) {
+    if (const auto hazard = attach::find_hazard(Subject::migration, "mode", mode))
+      return Obstacle{mode, hazard->reason};
+  }
+  return std::nullopt;
+}
+
+std::optional<QemuCommand::Obstacle> QemuCommand::find_obstacle() const {
+  if (std::optional<Obstacle> hazard = find_hazard()) return hazard;
   for (const size_t at : arguments_of("readconfig")) {
     if (can_be_read_twice(words_[at])) continue;
     return Obstacle{
@@ -58,18 +82,17 @@ std::optional<QemuCommand::Obstacle> QemuCommand::find_obstacle() const {
   }
   if (std::ranges::any_of(values("overcommit", "", "mem-lock"), is_on))
     return Obstacle{"mem-lock=on", "locked pages cannot be evicted"};
-  if (std::ranges::any_of(values("object", "qom-type", "hugetlb"), is_on))
-    return Obstacle{"hugetlb=on", kIsHuge};
   // A guest that is already running must not be kept from moving, or from being restored.
   if (const auto option = asks_for_dumps(); option && !start().resumes()) {
     return Obstacle{*option,
                     "Linux would dump zeros for swapped-out pages. The monitor's dump-guest-memory "
                     "has them all"};
   }
-  // The library refuses a shared file that has a name. One that has none can be reached this way.
   const std::set<std::string> ram = ram_backends();
   for (Properties& object : options("object", "qom-type")) {
     if (!ram.contains(object["id"])) continue;
+    if (is_on(object["hugetlb"])) return Obstacle{"hugetlb=on", kIsHuge};
+    // The library refuses a shared file that has a name. One that has none can be reached this way.
     const std::string& path = object["mem-path"];
     std::error_code missing;
     if (is_on(object["share"]) && std::filesystem::hard_link_count(path, missing) == 0) {
@@ -109,6 +132,7 @@ Result<> QemuCommand::check_pageable() const {
 // A manager shares the RAM so that a vhost-user device can be plugged in later.
 std::optional<QemuCommand::Obstacle> QemuCommand::find_special_ram() const {
   if (!arguments_of("mem-path").empty()) return Obstacle{"-mem-path", kIsFile};
+  if (ram_bytes() > kMaxVmBytes) return Obstacle{"its RAM", "it is larger than any VM"};
   const std::set<std::string> ram = ram_backends();
   for (Properties& object : options("object", "qom-type")) {
     const std::string& type = object["qom-type"];
@@ -129,12 +153,8 @@ std::optional<QemuCommand::Obstacle> QemuCommand::find_special_ram() const {
 
 // Those that the library's filter would stop as QEMU opens them.
 std::optional<QemuCommand::Obstacle> QemuCommand::find_special_device() const {
-  const std::regex pinning_device("pvrdma|virtio-(gpu|vga)-(gl|rutabaga).*");
-  for (Properties& device : options("device", "driver")) {
-    const std::string& driver = device["driver"];
-    if (std::regex_match(driver, pinning_device)) return Obstacle{driver, kPinsRam};
-    if (is_on(device["blob"])) return Obstacle{driver + " with blob=on", kPinsRam};
-  }
+  if (std::ranges::count(values("object", "qom-type", "qom-type"), "memory-backend-epc") > 0)
+    return Obstacle{"SGX", "the filter of paged RAM refuses its device"};
   for (const char* option : {"display", "spice"}) {
     for (Properties& display : options(option, "type")) {
       const bool uses_gpu =
@@ -142,10 +162,6 @@ std::optional<QemuCommand::Obstacle> QemuCommand::find_special_device() const {
       if (uses_gpu) return Obstacle{"OpenGL", kPinsRam};
     }
   }
-  const std::vector<std::string> files = values("drive", "", "file");
-  if (std::ranges::count(values("blockdev", "driver", "driver"), "nvme") > 0 ||
-      std::ranges::any_of(files, [](auto& file) { return file.starts_with("nvme://"); }))
-    return Obstacle{"NVMe passthrough", kPinsRam};
   return std::nullopt;
 }
 
@@ -158,25 +174,35 @@ std::optional<std::string> QemuCommand::why_left_unpaged() const {
       .transform([](const Obstacle& found) { return found.what + ": " + found.why; });
 }
 
-// Proxmox names no accelerator, and relies on the program's name. An emulated processor pins
-// nothing.
-Nesting QemuCommand::nesting() const {
+// Proxmox names no accelerator, and relies on the program's name.
+bool QemuCommand::uses_kvm() const {
   std::vector<std::string> accelerators = values("accel", "accel", "accel");
   std::ranges::copy(machine_values("accel"), std::back_inserter(accelerators));
+  const auto enables_kvm = [](const std::string& word) { return word.ends_with("-enable-kvm"); };
+  if (std::ranges::any_of(words_, enables_kvm)) return true;
+  if (!accelerators.empty()) return accelerators.front().starts_with("kvm");
+  return starter() != Starter::other || words_.at(program_).ends_with("kvm");
+}
+
+// An emulated processor pins nothing. QEMU applies `-vmx` last, and `+vmx` just before it.
+Nesting QemuCommand::nesting(const std::string& feature) const {
   std::vector<Properties> processors = options("cpu", "model");
-  if (processors.empty() || (!accelerators.empty() && accelerators.front() == "tcg"))
-    return Nesting::none;
+  if (processors.empty() || !uses_kvm()) return Nesting::none;
   Properties& cpu = processors.back();
   const bool is_hosts = cpu["model"] == "host" || cpu["model"] == "max";
-  bool is_declined = false;
-  for (const std::string feature : {"vmx", "svm"}) {
-    if (cpu.contains("-" + feature) || (cpu.contains(feature) && !is_on(cpu[feature]))) {
-      is_declined = true;
-    } else if (cpu.contains("+" + feature) || cpu.contains(feature)) {
-      return starter() == Starter::libvirt && !is_hosts ? Nesting::in_a_model : Nesting::demanded;
-    }
-  }
-  return is_hosts && !is_declined ? Nesting::as_the_host : Nesting::none;
+  if (cpu.contains("-" + feature)) return Nesting::none;
+  if (cpu.contains("+" + feature) || (cpu.contains(feature) && is_on(cpu[feature])))
+    return starter() == Starter::libvirt && !is_hosts ? Nesting::in_a_model : Nesting::demanded;
+  if (is_hosts) return cpu.contains(feature) ? Nesting::none : Nesting::as_the_host;
+  const bool keeps_dependents = std::ranges::any_of(
+      cpu, [&](const auto& each) { return depends_on(each.first, feature) && is_on(each.second); });
+  return keeps_dependents && starter() == Starter::libvirt && is_incoming() ? Nesting::withheld
+                                                                            : Nesting::none;
+}
+
+void QemuCommand::add_cpu_flag(const std::string& flag) {
+  const std::vector<size_t> positions = arguments_of("cpu");
+  if (!positions.empty()) words_[positions.back()] += "," + flag;
 }
 
 }  // namespace tierswap::launch

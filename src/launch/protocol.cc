@@ -1,6 +1,14 @@
 #include "launch/protocol.h"
 
+#include <sstream>
+
 namespace tierswap::launch {
+namespace {
+
+// An answer's text has the socket, the DIMMs' VM and perhaps this, each after a NUL.
+constexpr const char* kMeetsCondition = "met";
+
+}  // namespace
 
 void send_request(const Fd& socket, const Request& request) {
   const pb::VmLimits& limits = request.start.limits();
@@ -34,7 +42,9 @@ void send_answer(const Fd& socket, const Result<Vm>& answer) {
          {.size_bytes = answer->size_bytes,
           .limit_bytes = answer->resident_bytes,
           .use = answer->source_never_switches ? Use::incoming_ram : Use::ram},
-         answer->socket + '\0' + answer->dimms.text(), answer->userfaultfd_device.get());
+         answer->socket + '\0' + answer->dimms.text() + '\0' +
+             (answer->meets_condition ? kMeetsCondition : ""),
+         answer->userfaultfd_device.get());
   } else {
     send(socket, {.code = std::to_underlying(answer.error().code)}, answer.error().message);
   }
@@ -46,8 +56,11 @@ Result<Vm> receive_answer(const Fd& socket) {
   if (!message) return fail(message);
   if (message->use == Use::none) return Vm{.why_unpaged = message->text()};
   Vm vm{message->text(), message->size_bytes, message->limit_bytes, std::move(device)};
-  std::string rest(message->padded_text.begin(), message->padded_text.end());
-  vm.dimms = DimmVm::parse(rest.erase(0, vm.socket.size() + 1));
+  std::istringstream text(std::string(message->padded_text.data(), message->padded_text.size()));
+  std::array<std::string, 3> parts;
+  for (std::string& part : parts) std::getline(text, part, '\0');
+  vm.dimms = DimmVm::parse(parts[1]);
+  vm.meets_condition = parts[2] == kMeetsCondition;
   vm.source_never_switches = message->use == Use::incoming_ram;
   return vm;
 }

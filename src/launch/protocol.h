@@ -9,7 +9,7 @@
 namespace tierswap::launch {
 
 inline constexpr const char* kWhyNestingIsUnpaged =
-    "its processor has nested virtualization, which paged RAM hides";
+    "it may need nested virtualization, which a paged guest cannot have";
 
 constexpr bool is_ram(Use use) { return use == Use::ram || use == Use::incoming_ram; }
 
@@ -30,7 +30,10 @@ struct Vm {
   DimmVm dimms{};  // Only for a launcher that has named its `dimm_bytes`.
   // The guest migrates from a QEMU that tierswap-qemu has paged. See attach/preload/post_copy.h.
   bool source_never_switches = false;
-  // If this is set, nothing else is. Only a launcher that has named a `fallback` gets it.
+  // The host has confirmed the request's condition, if it had one. Releases before 0.5.0 do not.
+  // See paging_choice.h.
+  bool meets_condition = false;
+  // If this is set, nothing else is. Only a request with a `fallback` or a condition gets it.
   std::string why_unpaged{};
 };
 

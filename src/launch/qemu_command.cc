@@ -10,8 +10,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <ranges>
-#include <regex>
 #include <set>
+#include <sstream>
 
 #include "attach/copy_guard.h"
 #include "attach/swap_disk.h"
@@ -58,6 +58,14 @@ std::vector<std::string> split_at_commas(std::string_view text) {
   return parts;
 }
 
+// Each gets a dotted key that ends in its own, as in `file.driver`. The rest only makes it unique.
+void add_nested_strings(const Json& parent, std::map<std::string, std::string>& properties) {
+  for (const auto& [key, value] : parent.items()) {
+    if (value.is_structured()) add_nested_strings(value, properties);
+    if (value.is_string()) properties[fmt::format("{}.{}", properties.size(), key)] = value;
+  }
+}
+
 std::map<std::string, std::string> parse_properties(const std::string& text,
                                                     const std::string& implied) {
   std::map<std::string, std::string> properties;
@@ -67,6 +75,7 @@ std::map<std::string, std::string> parse_properties(const std::string& text,
   if (const Json json = Json::parse(text, is_shallow, false); json.is_object()) {
     for (const auto& [key, value] : json.items()) {
       properties[key] = value.is_string() ? value.get<std::string>() : value.dump();
+      if (value.is_structured()) add_nested_strings(value, properties);
     }
     return properties;
   }
@@ -131,15 +140,24 @@ QemuCommand::QemuCommand(std::vector<std::string> words)
 
 void QemuCommand::read_config(size_t position) {
   if (!can_be_read_twice(words_[position])) return;
-  const std::regex group(R"re(^\[\s*([^\s\]]+)\s*(?:"([^"]*)")?)re");
-  const std::regex property(R"re(^\s*([^\s#]+)\s+=\s*"([^"]*))re");
   std::ifstream file(words_[position]);
   for (std::string line; std::getline(file, line);) {
-    if (std::smatch found; std::regex_search(line, found, group)) {
-      file_options_.push_back({position, found[1] == "memory" ? "m" : found.str(1), {}});
-      if (found[2].matched) file_options_.back().properties["id"] = found[2];
-    } else if (!file_options_.empty() && std::regex_search(line, found, property)) {
-      file_options_.back().properties[found[1]] = found[2];
+    // A line is `[group]`, `[group "id"]` or `key = "value"`.
+    std::istringstream parts(line);
+    std::string before_quote;
+    std::string quoted;
+    const bool has_quote =
+        std::getline(parts, before_quote, '"') && std::getline(parts, quoted, '"');
+    std::istringstream words(before_quote.substr(line.starts_with('[') ? 1 : 0));
+    std::string name;
+    std::string sign;
+    words >> name >> sign;
+    if (line.starts_with('[')) {
+      name = name.substr(0, name.find(']'));
+      file_options_.push_back({position, name == "memory" ? "m" : name, {}});
+      if (has_quote) file_options_.back().properties["id"] = quoted;
+    } else if (!file_options_.empty() && has_quote && sign == "=" && !name.starts_with('#')) {
+      file_options_.back().properties[name] = quoted;
     }
   }
 }
@@ -191,11 +209,12 @@ bool QemuCommand::is_machineless() const {
 }
 
 bool QemuCommand::has_no_guest() const {
-  const std::regex question("--?(h|help|version)");
-  const std::regex list(R"((.*,)?(help|\?))");
-  return is_machineless() ||
-         (words_.size() == program_ + 2 && std::regex_match(words_.back(), question)) ||
-         (!guest_name() && std::regex_match(words_.back(), list));
+  static const std::set<std::string> kQuestions{"-h",  "-help",  "-version",
+                                                "--h", "--help", "--version"};
+  const std::string& last = words_.back();
+  const std::string last_part = last.substr(last.rfind(',') + 1);
+  return is_machineless() || (words_.size() == program_ + 2 && kQuestions.contains(last)) ||
+         (!guest_name() && (last_part == "help" || last_part == "?"));
 }
 
 std::optional<bool> QemuCommand::asks_for_merging() const {

@@ -32,12 +32,13 @@ std::string vm_name_for(const std::string& guest);
 // The program that has written a command line.
 enum class Starter : uint8_t { libvirt, proxmox, other };
 
-// Whether KVM is told to give the guest VMX or SVM, which paged RAM hides.
+// Whether KVM is told to give the guest VMX, or SVM. See paging_choice.h for what follows.
 enum class Nesting : uint8_t {
   none,
   as_the_host,  // The processor is the host's, whatever that has.
   in_a_model,   // libvirt names it, as it does every feature of a host's model.
   demanded,
+  withheld,  // libvirt has recorded it as off, beside features that depend on it.
 };
 
 class QemuCommand {
@@ -79,7 +80,9 @@ class QemuCommand {
   // all that the check above or the library would refuse at its start, and what it would miss.
   std::optional<std::string> why_left_unpaged() const;
 
-  Nesting nesting() const;
+  Nesting nesting(const std::string& feature) const;  // "vmx" or "svm".
+  // Ends `-cpu` with such as "-vmx", which overrides what it says of that feature.
+  void add_cpu_flag(const std::string& flag);
 
   // Whether KSM is to merge its pages, if it says.
   std::optional<bool> asks_for_merging() const;
@@ -118,11 +121,13 @@ class QemuCommand {
   static bool is_on(const std::string& value);
   static bool can_be_read_twice(const std::string& path);
 
-  // These four and their callers are in obstacles.cc.
+  // These and their callers are in obstacles.cc.
+  std::optional<Obstacle> find_hazard() const;
   std::optional<Obstacle> find_obstacle() const;
   std::optional<Obstacle> find_special_ram() const;
   std::optional<Obstacle> find_special_device() const;
   std::optional<std::string> unnamed_backend() const;
+  bool uses_kvm() const;
 
   void read_config(size_t position);
   std::vector<std::string> machine_values(const std::string& key) const;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "attach/swap_disk.h"
 #include "base/units.h"
 #include "io/linux/scratch_folder.h"
@@ -89,6 +91,20 @@ TEST(QemuCommand, FindsTheGuestsName) {
   EXPECT_EQ(qemu({"-name", "guest=a,,b,debug-threads=on"}).guest_name(), "a,b");
   EXPECT_EQ(qemu({"-name", "web"}).guest_name(), "web");
   EXPECT_EQ(qemu({"-machine", "none"}).guest_name(), std::nullopt);
+}
+
+TEST(QemuCommand, ReadsAnArgumentOrALineOfAnyLength) {
+  const std::string long_text(kMiB, 'a');
+  EXPECT_FALSE(qemu({"-fw_cfg", "name=opt/a,string=" + long_text}).has_no_guest());
+  EXPECT_TRUE(qemu({"-device", long_text + ",help"}).has_no_guest());
+  EXPECT_FALSE(qemu({"-name", "a", "-device", "virtio-gpu-gl" + long_text}).check_pageable());
+
+  const ScratchFolder folder;
+  std::ofstream(folder / "config") << "[name]\n  guest = \"" << long_text << "\"\n"
+                                   << "[memory]\n size = \"64\"\n# size = \"32\"\n";
+  const QemuCommand command = qemu({"-readconfig", folder / "config"});
+  EXPECT_TRUE(command.guest_name() == long_text);
+  EXPECT_EQ(command.ram_bytes(), 64 * kMiB);
 }
 
 std::string nbd_node(const std::string& socket, const std::string& name) {

@@ -16,6 +16,7 @@
 #include "launch/arrival.h"
 #include "launch/client.h"
 #include "launch/environment.h"
+#include "launch/paging_choice.h"
 
 namespace tierswap {
 namespace {
@@ -263,16 +264,22 @@ Result<> run(const Options& options) {
   ::prctl(PR_SET_NAME, kProgramName);  // For is_of_another_run(), whatever this file is called.
   if (const Result<> alone = leave_children_behind(); !alone) return alone;
   launch::QemuCommand command(options.command);
-  if (const Result<> safe = command.check_pageable(); !safe) return safe;
+  const launch::Wish wish = launch::Wish::insists;
+  Result<launch::PagingChoice> choice =
+      choose_paging(command, wish, launch::nesting_features_of_kvm());
+  if (!choice) return fail(choice);
   const Result<std::vector<fs::path>> folders = socket_folders(options);
   if (!folders) return fail(folders);
   const launch::Use use = command.is_incoming() ? launch::Use::incoming_ram : launch::Use::ram;
   pb::GuestStart start = command.start();
   start.mutable_limits()->set_resident_bytes(options.resident_bytes);
   start.set_source(options.source);
+  add_condition(*choice, command, start);
   Result<launch::Vm> vm =
       launch::ask_host(*folders, {.name = options.vm, .use = use, .start = start});
   if (!vm) return fail(vm);
+  if (choice = confirm(*choice, wish, *vm); !choice) return fail(choice);
+  adapt_processor(*choice, command);
   const std::optional<std::string> arrival =
       command.is_incoming() ? std::optional(vm->socket) : std::nullopt;
   const Result<> ready = prepare_environment(command, options.vm, std::move(*vm));

@@ -17,13 +17,15 @@ Bytes proof_of(const std::string& uuid, const std::string& speaker) {
 }
 
 // The guests that run here, with the quotas and rates that their VMs have now. One that has been
-// unpaged may have no VM.
+// unpaged may have no VM. A launcher that got a VM and could not use it has started a stock QEMU,
+// of which its record says nothing.
 std::map<std::string, pb::GuestRecord> running_guests(const GuestRecords& records,
                                                       const pb::HostStatus& host,
                                                       RecentGuests& recent) {
   std::map<std::string, pb::GuestRecord> guests;
   for (const std::string& name : recent.running()) {
-    if (const std::optional<pb::GuestRecord> record = records.read(name)) guests[name] = *record;
+    const std::optional<pb::GuestRecord> record = records.read(name);
+    if (record && record->is_unpaged()) guests[name] = *record;
   }
   for (const pb::VmStatus& vm : host.shard().vms()) {
     std::optional<pb::GuestRecord> record = records.read(vm.spec().name());
@@ -61,6 +63,7 @@ Task<pb::Reply> hand_over(const HostConfig& config, HostControl& control, ShardT
     pb::Handover& handover = *reply.mutable_handover();
     handover.set_proof(proof_of(record.start().uuid(), host_name(config.id)));
     *handover.mutable_record() = joined(parts);
+    handover.set_is_attached(record.ram_bytes() > 0);
     handover.mutable_record()->mutable_start()->clear_uuid();
     for (const pb::VmStatus& vm : now.shard().vms()) {
       if (request.hot_pages() == 0 || guest_name_of(vm.spec().name()) != name ||
@@ -141,9 +144,16 @@ Task<> SourceSearch::await_answers(Duration patience, size_t other_tasks) {
     co_await progress_.wait(deadline);
 }
 
+Task<bool> SourceSearch::is_paged_there() {
+  co_await find_record(/*asks_every_host=*/true);
+  if (!source_) co_return false;
+  const Result<pb::Handover> answer = co_await ask(*source_, guest_, 0);
+  co_return answer && answer->is_attached();
+}
+
 Task<Bytes> SourceSearch::hot_pages(uint32_t count) {
   if (!source_) co_return Bytes();
-  const Result<pb::Handover> answer = co_await ask(*source_, count);
+  const Result<pb::Handover> answer = co_await ask(*source_, source_->vm, count);
   co_return answer ? answer->hot_pages() : Bytes();
 }
 
@@ -179,7 +189,7 @@ void SourceSearch::begin_asking(const pb::HostRecord& host, std::string vm) {
 Task<> SourceSearch::try_candidate(Candidate candidate) {
   const Deferred notify([this] { progress_.notify(); });
   for (Retry retry(loop_, tuning::kHandoverRetry);; co_await retry.wait()) {
-    const Result<pb::Handover> answer = co_await ask(candidate, 0);
+    const Result<pb::Handover> answer = co_await ask(candidate, candidate.vm, 0);
     if (failed_with(answer, Code::unreachable)) continue;
     silent_.erase(candidate.host);
     if (answer && !record_) {
@@ -190,9 +200,10 @@ Task<> SourceSearch::try_candidate(Candidate candidate) {
   }
 }
 
-Task<Result<pb::Handover>> SourceSearch::ask(const Candidate& candidate, uint32_t hot_pages) {
+Task<Result<pb::Handover>> SourceSearch::ask(const Candidate& candidate, std::string vm,
+                                             uint32_t hot_pages) {
   pb::Request request;
-  request.mutable_handover()->set_vm(candidate.vm);
+  request.mutable_handover()->set_vm(vm);
   request.mutable_handover()->set_proof(proof_of(start_.uuid(), host_name(host_)));
   request.mutable_handover()->set_hot_pages(hot_pages);
   pb::Reply reply = co_await candidate.peer->call(std::move(request), tuning::kHandoverTimeout);

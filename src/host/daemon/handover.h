@@ -38,6 +38,9 @@ class SourceSearch {
   Task<bool> finds_it_late();
   // Whether the search has left that open. This start may yet fail, and be repeated.
   bool may_run_under_another_name() const;
+  // Whether a paged QEMU runs the guest, under its name and UUID. False in doubt. A restored copy
+  // of it has the UUID too, and a stock QEMU has no record at all.
+  Task<bool> is_paged_there();
   Task<Bytes> hot_pages(uint32_t count);  // For afterwards. Empty if no source says.
 
  private:
@@ -51,7 +54,7 @@ class SourceSearch {
   Task<> search(bool asks_every_host);
   void begin_asking(const pb::HostRecord& host, std::string vm);
   Task<> try_candidate(Candidate candidate);
-  Task<Result<pb::Handover>> ask(const Candidate& candidate, uint32_t hot_pages);
+  Task<Result<pb::Handover>> ask(const Candidate& candidate, std::string vm, uint32_t hot_pages);
 
   Loop& loop_;
   Network& network_;

@@ -6,6 +6,7 @@
 
 #include "attach/copy_guard.h"
 #include "base/deferred.h"
+#include "host/daemon/libvirt_domain.h"
 #include "host/daemon/tuning.h"
 #include "host/daemon/vm_sockets.h"
 #include "host/pager/hot_pages.h"
@@ -119,6 +120,8 @@ Task<Result<launch::Vm>> LaunchServer::answer(const Fd& socket) {
       start.mutable_limits()->MergeFrom(preset->limits());
   }
   if (const Result<> safe = check_can_page(*request); !safe) co_return fail(safe);
+  if (!co_await meets_condition(*request, *launcher, source))
+    co_return launch::Vm{.why_unpaged = launch::kWhyNestingIsUnpaged};
   if (config_.shield) launcher->shield_from_oom_killer();  // `tierswap run` takes its QEMU along.
   co_return co_await provide_ram(*request, *launcher, source);
 }
@@ -134,17 +137,24 @@ Task<Result<std::optional<std::string>>> LaunchServer::why_unpaged(launch::Reque
     if (start.fallback() == pb::GuestStart::IF_UNABLE) co_return able.error().message;
     co_return fail(able);
   }
-  if (!start.resumes()) co_return std::nullopt;
-
-  std::optional<pb::GuestRecord> former;
-  if (request.use == launch::Use::incoming_ram)
-    former = co_await source.find_record(/*asks_every_host=*/true);
+  if (request.use != launch::Use::incoming_ram) co_return std::nullopt;
+  const auto former = co_await source.find_record(/*asks_every_host=*/true);
   if (former && former->is_opted_out() && !preset) co_return kWhyOptedOutIsUnpaged;
-  // Nothing says whether a saved state is from a paged run. If it is, the guest only gains a
-  // feature.
-  const bool is_paged_at_source = former && former->ram_bytes() > 0;
-  if (start.may_nest() && !is_paged_at_source) co_return launch::kWhyNestingIsUnpaged;
   co_return std::nullopt;
+}
+
+// See launch/paging_choice.h. A launcher of 0.4.0 sets `may_nest` at a boot too.
+Task<bool> LaunchServer::meets_condition(launch::Request request, ClientProcess launcher,
+                                         SourceSearch& source) {
+  const pb::GuestStart& start = request.start;
+  if (start.may_nest() && start.resumes())
+    co_return request.use == launch::Use::incoming_ram&& co_await source.is_paged_there();
+  if (start.domain().empty()) co_return true;
+  const auto accepts = std::make_shared<bool>();
+  co_await loop_.offload([accepts, domain = start.domain(), launcher] {
+    *accepts = accepts_fewer_cpu_features(domain, launcher);
+  });
+  co_return *accepts;
 }
 
 Task<Result<launch::Vm>> LaunchServer::provide_disk(launch::Request request, ClientProcess launcher,
@@ -277,7 +287,8 @@ Task<Result<launch::Vm>> LaunchServer::prepare(RamStart start, pb::VmStatus vm,
                        .size_bytes = vm.spec().size_bytes(),
                        .resident_bytes = record.limits().resident_bytes(),
                        .userfaultfd_device = Fd(::open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)),
-                       .source_never_switches = start.source_never_switches};
+                       .source_never_switches = start.source_never_switches,
+                       .meets_condition = true};
 }
 
 // A record names its launcher only until shortly after that has exited.

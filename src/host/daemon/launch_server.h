@@ -41,6 +41,7 @@ class LaunchServer {
                                        SourceSearch& source);
   Task<Result<std::optional<std::string>>> why_unpaged(launch::Request request,
                                                        SourceSearch& source);
+  Task<bool> meets_condition(launch::Request request, ClientProcess launcher, SourceSearch& source);
   Task<Result<RamStart>> plan(launch::Request request, ClientProcess launcher, pb::VmSpec own,
                               SourceSearch& source);
   Task<Result<launch::Vm>> provide_own_vm(RamStart start, pb::VmStatus vm, SourceSearch& source);

@@ -2,14 +2,13 @@
 // QEMU (launch/stock_qemu.h). It takes QEMU's options and then becomes QEMU, so a manager goes on
 // tracking, confining and signalling the same process.
 //
-// A domain that names it has asked to be paged, and is refused if it cannot be. In QEMU's place it
-// leaves such a guest unpaged, and passes its options on as they are.
+// A domain that names it has asked to be paged, and does not boot if it cannot be. In QEMU's place
+// it leaves such a guest unpaged, and passes its options on as they are.
 #include <fmt/core.h>
 #include <poll.h>
 #include <sys/auxv.h>
 
 #include <csignal>
-#include <fstream>
 #include <sstream>
 #include <thread>
 
@@ -21,6 +20,7 @@
 #include "launch/client.h"
 #include "launch/emulator/domain_limits.h"
 #include "launch/environment.h"
+#include "launch/paging_choice.h"
 #include "launch/stock_qemu.h"
 #include "launch/tuning.h"
 
@@ -120,36 +120,16 @@ Result<> provide(SwapDisk& disk, const QemuCommand& command, const pb::VmLimits&
   return held && !is_incoming ? check_admitted(disk, folder) : held;
 }
 
-bool kvm_offers_nesting() {
-  return std::ranges::any_of(std::array{"intel", "amd"}, [](const char* maker) {
-    const int set = std::ifstream(fmt::format("/sys/module/kvm_{}/parameters/nested", maker)).get();
-    return set == 'Y' || set == '1';
-  });
-}
-
-// It asks no daemon, so these guests start while that is down.
-std::optional<std::string> why_not_to_ask(const QemuCommand& command, const Call& call) {
-  if (call.stock) {
-    if (std::optional<std::string> why = command.why_left_unpaged()) return why;
-  }
-  // A guest that has been paged so far lacks the feature, and libvirt no longer names it.
-  const Nesting nesting = command.nesting();
-  const bool resumes = command.start().resumes();
-  if (nesting == Nesting::demanded && call.stock) return kWhyNestingIsUnpaged;
-  if (nesting > Nesting::as_the_host && resumes && command.starter() == Starter::libvirt)
-    return kWhyNestingIsUnpaged;
-  return std::nullopt;
-}
-
 // A host that lacks room or is draining refuses the guest either way, since it would need more
 // memory unpaged. One whose daemon is down is waited for, since it may be overcommitted.
 Result<Ram> page_ram(QemuCommand& command, const Call& call, const pb::VmLimits& limits,
                      const fs::path& folder) {
-  if (const std::optional<std::string> why = why_not_to_ask(command, call))
-    return Ram(std::unexpect, *why);
+  const Wish wish = call.stock ? Wish::none : Wish::named;
+  Result<PagingChoice> choice = choose_paging(command, wish, nesting_features_of_kvm());
+  if (!choice) return fail(choice);
+  if (!choice->why_unpaged.empty()) return Ram(std::unexpect, choice->why_unpaged);
   const std::optional<std::string> guest = command.guest_name();
   if (!guest) return fail(Code::invalid, "the guest needs a -name, after which its VM is named");
-  if (const Result<> safe = command.check_pageable(); !safe) return fail(safe);
   if (call.stock) {
     if (const Result<> there = check_is_set_up(folder); !there)
       return Ram(std::unexpect, there.error().message);
@@ -158,17 +138,19 @@ Result<Ram> page_ram(QemuCommand& command, const Call& call, const pb::VmLimits&
   *start.mutable_limits() = limits;
   start.set_dimm_bytes(command.dimm_bytes());
   start.set_fallback(call.stock ? pb::GuestStart::IF_UNABLE : pb::GuestStart::IF_CHOSEN);
-  start.set_may_nest(command.nesting() == Nesting::as_the_host && kvm_offers_nesting());
+  add_condition(*choice, command, start);
   Result<Vm> vm = ask_host({folder}, {vm_name_for(*guest), command.ram_bytes(),
                                       command.is_incoming() ? Use::incoming_ram : Use::ram, start});
   if (!vm) return fail(vm);
-  if (!vm->why_unpaged.empty()) return Ram(std::unexpect, vm->why_unpaged);
+  if (choice = confirm(*choice, wish, *vm); !choice) return fail(choice);
+  if (!choice->why_unpaged.empty()) return Ram(std::unexpect, choice->why_unpaged);
   std::vector sockets{vm->socket};
   if (vm->dimms.size_bytes > 0) sockets.push_back(vm->dimms.socket);
   const bool source_never_switches = vm->source_never_switches;
   const Result<> prepared = prepare_environment(command, vm_name_for(*guest), std::move(*vm));
   if (!prepared && call.stock) return Ram(std::unexpect, prepared.error().message);
   if (!prepared) return fail(prepared);
+  adapt_processor(*choice, command);
   introduce_to_library(command, kFileOfLibrary);
   ::setenv(preload::kSourceNeverSwitches, source_never_switches ? "1" : "0", 1);
   return sockets;
@@ -193,6 +175,9 @@ Result<std::vector<std::string>> guard_arrival(const QemuCommand& command,
 
 // Returns QEMU's command line.
 Result<std::vector<std::string>> prepare(QemuCommand& command, const Call& call) {
+  // A live update has replaced a running QEMU with this program. Its RAM is in inherited files, and
+  // it holds its disks already.
+  if (std::getenv("QEMU_CPR_EXEC_STATE") != nullptr) return command.words();
   // `tierswap run` has prepared this QEMU already.
   if (call.stock && std::getenv(preload::kSocket) != nullptr) return command.words();
   Result<std::vector<SwapDisk>> disks = std::vector<SwapDisk>();

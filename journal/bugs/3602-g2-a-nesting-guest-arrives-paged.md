@@ -1,0 +1,34 @@
+# G2: A guest that uses SVM arrives paged, and is reset
+
+Found by an independent tester (a model), under an emulated KVM.
+
+## How it showed
+
+An unpaged guest with `-cpu host` had turned SVM on. It migrated into a paged QEMU, which lacked the feature. The migration completed, and the guest started again from its reset vector.
+
+## Cause
+
+KVM refuses such registers, and QEMU 7.2 ignores that. The guest should have arrived unpaged, but three parties shared that decision.
+
+| Way | Why it was paged | Fix |
+|---|---|---|
+| The source got a VM, and then could not page | Its record was handed over as long as QEMU lived | Only the record of a guest that is attached, or that `vm unpage` has released, is handed over. That also stops it from vouching against post-copy |
+| `host,vmx=off` on AMD | Either feature's being off counted for both | Only the feature that KVM offers counts |
+| `tierswap run`, also with `-loadvm` | It never asked | It asks [the one place](../3603-one-choice-of-paging.md), and refuses |
+| A paged copy has the guest's UUID | Any guest of that UUID passed for the source | The source must have the name too |
+| The target's daemon is of an earlier release | It ignored the question, and the launcher took that for a yes | The answer must confirm the condition |
+
+As the last guard, the library ends a QEMU that gives a processor `EFER.SVME` or `CR4.VMXE`. That comes before the source is told of the arrival.
+
+## Test
+
+`tests.kernels.nesting_arrivals`, in `make test-kernels`, has the first four ways and the guard. `PagingChoice.ADaemonThatIgnoresTheConditionHasNotConfirmedIt` has the fifth. No test has VMX, which QEMU does not emulate.
+
+## Cost
+
+- A guest with the host's processor arrives unpaged if it changes its name, or if either daemon is older than 0.5.0.
+- `tierswap run` refuses to resume such a guest without `--from`, unless `-cpu` turns the feature off.
+
+## What is left
+
+A paged copy with both the name and the UUID of an unpaged guest still passes for its source. The guard then fails the migration if the feature is in use, which saves the guest only with `return-path`. A guest that has yet to use the feature loses it.

@@ -66,7 +66,7 @@ TEST(Obstacles, WhateverWouldBeRefusedIsLeftUnpagedAndNamed) {
       {{"-device", "virtio-vga-gl"}, "virtio-vga-gl"},
       {{"-device", "virtio-gpu-pci,blob=true"}, "blob=on"},
       {{"-display", "egl-headless,gl=core"}, "OpenGL"},
-      {{"-blockdev", R"({"driver":"nvme","device":"0000:02:00.0"})"}, "NVMe"},
+      {{"-blockdev", R"({"driver":"nvme","device":"0000:02:00.0"})"}, "nvme"},
   };
   for (const auto& [options, named] : cases) {
     EXPECT_THAT(of_libvirt(options).why_left_unpaged(), Optional(HasSubstr(named)));
@@ -87,14 +87,15 @@ TEST(Obstacles, OnlyRamOutsideFilesAndHugePagesTakesFreeMemory) {
 }
 
 TEST(Obstacles, TellsHowAGuestComesByNestedVirtualization) {
-  EXPECT_EQ(of_libvirt({"-cpu", "Cascadelake-Server,vmx=on"}).nesting(), Nesting::in_a_model);
-  EXPECT_EQ(of_libvirt({"-cpu", "EPYC,svm=off"}).nesting(), Nesting::none);
-  EXPECT_EQ(of_libvirt({"-cpu", "host,migratable=on"}).nesting(), Nesting::as_the_host);
-  EXPECT_EQ(of_libvirt({"-cpu", "host,svm=on"}).nesting(), Nesting::demanded);
-  EXPECT_EQ(of_libvirt({"-accel", "tcg", "-cpu", "EPYC,svm=on"}).nesting(), Nesting::none);
-  EXPECT_EQ(of_proxmox({"-cpu", "kvm64,enforce,+vmx"}).nesting(), Nesting::demanded);
-  EXPECT_EQ(of_proxmox({"-cpu", "kvm64,enforce"}).nesting(), Nesting::none);
-  EXPECT_EQ(of_proxmox({"-cpu", "host,-vmx"}).nesting(), Nesting::none);
+  EXPECT_EQ(of_libvirt({"-cpu", "Cascadelake-Server,vmx=on"}).nesting("vmx"), Nesting::in_a_model);
+  EXPECT_EQ(of_libvirt({"-cpu", "EPYC,svm=off"}).nesting("svm"), Nesting::none);
+  EXPECT_EQ(of_libvirt({"-cpu", "host,migratable=on"}).nesting("svm"), Nesting::as_the_host);
+  EXPECT_EQ(of_libvirt({"-cpu", "host,svm=on"}).nesting("svm"), Nesting::demanded);
+  EXPECT_EQ(of_libvirt({"-accel", "tcg", "-cpu", "EPYC,svm=on"}).nesting("svm"), Nesting::none);
+  EXPECT_EQ(of_proxmox({"-cpu", "kvm64,enforce,+vmx"}).nesting("vmx"), Nesting::demanded);
+  EXPECT_EQ(of_proxmox({"-cpu", "kvm64,enforce"}).nesting("vmx"), Nesting::none);
+  EXPECT_EQ(of_proxmox({"-cpu", "host,-vmx"}).nesting("vmx"), Nesting::none);
+  EXPECT_EQ(of_proxmox({"-cpu", "host,-vmx"}).nesting("svm"), Nesting::as_the_host);
 }
 
 }  // namespace

@@ -52,8 +52,10 @@ Task<pb::Reply> hand_over(const HostConfig& config, HostControl& control, ShardT
   if (const Result<> serving = control.check_serving(now); !serving)
     co_return error_reply(serving.error());
   const GuestRecords records(config.socket_folder());
-  for (const auto& [name, record] : running_guests(records, now, control.recent_guests())) {
-    if (!is_sought(name, record, request, caller)) continue;
+  auto guests = running_guests(records, now, control.recent_guests());
+  std::erase_if(guests, [&](const auto& each) { return !is_sought(each.first, each.second, request, caller); });
+  if (guests.size() > 1) co_return error_reply({Code::conflict, "several guests here have that UUID"});
+  for (const auto& [name, record] : guests) {
     std::ignore = records.update(name, [](auto& kept) { kept.set_may_run_elsewhere(true); });
     GuestParts parts = with_dimms(records, record, kMaxVmBytes);
     std::erase_if(parts.dimms, [](const auto& dimm) {
@@ -140,7 +142,7 @@ bool SourceSearch::may_run_under_another_name() const {
 
 Task<> SourceSearch::await_answers(Duration patience, size_t other_tasks) {
   const Time deadline = loop_.now() + patience;
-  while (!record_ && tasks_.size() > other_tasks && loop_.now() < deadline)
+  while ((record_ ? unanswered_ > 0 : tasks_.size() > other_tasks) && loop_.now() < deadline)
     co_await progress_.wait(deadline);
 }
 
@@ -152,7 +154,7 @@ Task<bool> SourceSearch::is_paged_there() {
 }
 
 Task<Bytes> SourceSearch::hot_pages(uint32_t count) {
-  if (!source_) co_return Bytes();
+  if (!source_ || is_disputed_) co_return Bytes();
   const Result<pb::Handover> answer = co_await ask(*source_, source_->vm, count);
   co_return answer ? answer->hot_pages() : Bytes();
 }
@@ -182,6 +184,7 @@ Task<> SourceSearch::search(bool asks_every_host) {
 
 void SourceSearch::begin_asking(const pb::HostRecord& host, std::string vm) {
   const std::string name = host_name(host.id());
+  ++unanswered_;
   tasks_.spawn(try_candidate(
       {std::move(vm), name, std::make_unique<Peer>(loop_, network_, name, host.address())}));
 }
@@ -192,11 +195,21 @@ Task<> SourceSearch::try_candidate(Candidate candidate) {
     const Result<pb::Handover> answer = co_await ask(candidate, candidate.vm, 0);
     if (failed_with(answer, Code::unreachable)) continue;
     silent_.erase(candidate.host);
-    if (answer && !record_) {
-      record_ = answer->record();
-      source_ = std::move(candidate);
-    }
+    --unanswered_;
+    if (answer) note_answer(std::move(candidate), answer->record());
     co_return;
+  }
+}
+
+void SourceSearch::note_answer(Candidate candidate, const pb::GuestRecord& record) {
+  if (!record_) {
+    record_ = record;
+    source_ = std::move(candidate);
+  } else if (record.ram_bytes() != record_->ram_bytes() ||
+             record.limits().SerializeAsString() != record_->limits().SerializeAsString()) {
+    is_disputed_ = true;
+    spdlog::warn("guests on {} and {} both have the UUID of {}, so it gets the limits of neither",
+                 source_->host, candidate.host, guest_);
   }
 }
 

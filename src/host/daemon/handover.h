@@ -5,7 +5,9 @@
 // Two tenants' domains may have one name, and any host may add a VM of any name. So each end proves
 // that it knows the guest's UUID, in a way that is of no use to a third host. Without a UUID, only
 // a VM that the user has named is asked. The two ends share no other secret, so nothing that a
-// stranger or another host can read may have a whole UUID. See journal/3290.
+// stranger or another host can read may have a whole UUID. See journal/3290. But a
+// host's users can read it in /proc. So every host that is asked is heard, and limits count only if
+// all who answer agree on them.
 //
 // A domain may change its name, and an unpaged one may have no VM. So if no VM of its name has it,
 // every host is asked for the guest of that UUID. So is every known host while etcd is silent.
@@ -30,6 +32,8 @@ class SourceSearch {
   // The guest's record on the other host that runs it, if there is one. It covers all of its RAM.
   // Only the first call searches.
   Task<std::optional<pb::GuestRecord>> find_record(bool asks_every_host = false);
+  // Whether two guests have answered to the UUID, with different limits. One may be a stranger's.
+  bool is_disputed() const { return is_disputed_; }
   // After a search without a record. It fails if a source that is known to etcd or the user has not
   // answered: with `unreachable` at first, and for good once the launcher has waited long enough.
   Result<> check_no_silent_source(const ClientProcess& launcher) const;
@@ -54,6 +58,7 @@ class SourceSearch {
   Task<> search(bool asks_every_host);
   void begin_asking(const pb::HostRecord& host, std::string vm);
   Task<> try_candidate(Candidate candidate);
+  void note_answer(Candidate candidate, const pb::GuestRecord& record);
   Task<Result<pb::Handover>> ask(const Candidate& candidate, std::string vm, uint32_t hot_pages);
 
   Loop& loop_;
@@ -65,6 +70,8 @@ class SourceSearch {
   const pb::GuestStart start_;
   std::set<std::string>
       silent_;  // The hosts that have a VM of the guest's name, until they answer.
+  size_t unanswered_ = 0;
+  bool is_disputed_ = false;
   bool has_searched_ = false;
   bool has_listed_ = false;
   bool has_missed_etcd_ = false;

@@ -166,7 +166,7 @@ Task<Result<launch::Vm>> LaunchServer::provide_disk(launch::Request request, Cli
     if (const Result<> heard = source.check_no_silent_source(launcher); !heard)
       co_return fail(heard);
   }
-  const pb::GuestRecord record = plan_disk(request.start, former);
+  const pb::GuestRecord record = plan_disk(request.start, source.is_disputed() ? std::nullopt : former);
   const TransientVms::Guest guest{request.name,    request.name,         request.size_bytes,
                                   record.limits(), arrival_from(former), launcher};
   const Result<pb::VmStatus> vm = co_await transient_vms_.admit(guest);
@@ -221,6 +221,7 @@ Task<Result<LaunchServer::RamStart>> LaunchServer::plan(launch::Request request,
   start.arrival = arrival_from(former);
   // Only tierswap-qemu names a fallback, and it has kept its guests from post-copy ever since.
   start.source_never_switches = former && former->start().fallback() != pb::GuestStart::NEVER;
+  if (source.is_disputed()) former.reset();
   if (!former && start.last && guest.resumes()) former = joined(*start.last);
   if (former && request.size_bytes > 0) scale_to(ram_bytes, *former);
   const Result<pb::GuestRecord> record = plan_ram(guest, former, ram_bytes, config_.overcommit);

@@ -85,9 +85,20 @@ Result<> mark_arriving(const Fd& guard) {
   return fail_errno("cannot lock the guard of a migration");
 }
 
+Result<Fd> take_arrival_lock(const std::string& nbd_socket) {
+  const std::string path = arrival_lock_path(nbd_socket);
+  Fd lock(::open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (!lock || ::flock(lock.get(), LOCK_SH | LOCK_NB) != 0)
+    return fail_errno("cannot lock " + path);
+  return lock;
+}
+
 bool is_marked_arriving(const std::string& nbd_socket) {
-  const Fd guard(::open(guard_path(nbd_socket).c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
-  return guard && ::flock(guard.get(), LOCK_EX | LOCK_NB) != 0;
+  for (const std::string& path : {arrival_lock_path(nbd_socket), guard_path(nbd_socket)}) {
+    const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
+    if (file || errno != ENOENT) return file && ::flock(file.get(), LOCK_EX | LOCK_NB) != 0;
+  }
+  return false;
 }
 
 GuardOptions guard_options(const std::string& nbd_socket, size_t number) {

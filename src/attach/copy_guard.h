@@ -31,6 +31,9 @@ enum class CopyState : uint8_t {
 inline std::string guard_path(const std::string& nbd_socket) { return nbd_socket + ".qcow2"; }
 // The daemon keeps the ranges that have been copied there.
 inline std::string progress_path(const std::string& nbd_socket) { return nbd_socket + ".copied"; }
+inline std::string arrival_lock_path(const std::string& nbd_socket) {
+  return nbd_socket + ".arrival.lock";
+}
 
 Result<> write_guard(const std::string& nbd_socket, CopyState state);
 
@@ -41,7 +44,10 @@ Result<CopyState> read_guard(const std::string& nbd_socket);
 // way must not arrive. One that has arrived is not affected.
 Result<> mark_copy_lost(const std::string& nbd_socket);
 
-// The process that checks a migration keeps a lock on its open guard until the guest has arrived.
+// The process that checks a migration keeps this lock until the guest has arrived, and so across a
+// restart of the daemon. The daemon takes it and passes it on, since nobody else may open the file.
+Result<Fd> take_arrival_lock(const std::string& nbd_socket);
+// For a disk that a daemon before 0.5.0 has admitted, a lock on the guard says the same.
 Result<> mark_arriving(const Fd& guard);
 bool is_marked_arriving(const std::string& nbd_socket);
 

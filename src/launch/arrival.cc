@@ -78,6 +78,7 @@ struct Lifeline {
 struct Guard {
   std::string socket;
   Fd file;
+  Fd lock;  // Held until the guest has arrived.
 };
 
 constexpr const char* kNotCopied = "the swap disk was not copied";
@@ -114,7 +115,7 @@ class Watcher {
   // The exit that follows kills QEMU, unless this has approved the migration.
   void run() {
     std::set<int> kept{monitor_.get(), lifeline_.reader.get(), lifeline_.writer.get()};
-    for (const Guard& guard : guards_) kept.insert(guard.file.get());
+    for (const Guard& guard : guards_) kept.insert({guard.file.get(), guard.lock.get()});
     close_all_but(kept);
     for (; await_stop(); ::kill(qemu_, SIGCONT)) {
       read_messages();
@@ -275,7 +276,7 @@ class Watcher {
 
   // If it dies before the last step, QEMU is killed rather than left stopped.
   void approve() const {
-    for (const Guard& guard : guards_) ::flock(guard.file.get(), LOCK_UN);
+    for (const Guard& guard : guards_) ::flock(guard.lock.get(), LOCK_UN);
     ::fcntl(monitor_.get(), F_SETFL, 0);
     ::shutdown(monitor_.get(), SHUT_RDWR);  // A program that has started QEMU may have it open too.
     ::kill(qemu_, SIGCONT);
@@ -322,15 +323,18 @@ Result<> refuse_post_copy() {
   return fail_errno("cannot install a seccomp filter");
 }
 
-Result<int> watch_arrival(const std::vector<std::string>& sockets, bool is_paged, Manager manager,
+Result<int> watch_arrival(std::vector<ArrivingVm> vms, bool is_paged, Manager manager,
                           bool daemonizes) {
   std::vector<Guard> guards;
-  for (const std::string& socket : sockets) {
+  for (auto& [socket, lock] : vms) {
     const std::string path = attach::guard_path(socket);
     Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
     if (!file) return fail_errno("cannot open " + path);
-    if (const Result<> marked = attach::mark_arriving(file); !marked) return fail(marked);
-    guards.push_back({socket, std::move(file)});
+    if (!lock) {
+      lock = Fd(::fcntl(file.get(), F_DUPFD_CLOEXEC, 0));
+      if (const Result<> marked = attach::mark_arriving(lock); !marked) return fail(marked);
+    }
+    guards.push_back({socket, std::move(file), std::move(lock)});
   }
 
   constexpr std::string_view kEnableEvents = R"({"execute": "qmp_capabilities"})";

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "io/linux/fd.h"
 
 namespace tierswap::launch {
 
@@ -22,9 +23,14 @@ enum class Manager : uint8_t {
   proxmox,  // As soon as the source has sent its last byte, which the target cannot see.
 };
 
+// A swap disk of the guest, or paged RAM.
+struct ArrivingVm {
+  std::string socket;
+  Fd lock = Fd();  // A disk's, from its daemon. See attach/copy_guard.h.
+};
+
 // Starts a process that follows the migration on a QEMU monitor of its own, and kills QEMU if a
-// disk is incomplete or the host has lost pages. `sockets` are those of the guest's swap disks and
-// paged RAM. Returns QEMU's end of the monitor.
+// disk is incomplete or the host has lost pages. Returns QEMU's end of the monitor.
 //
 // It checks as the guest's state begins to arrive, by when libvirt has finished the first pass over
 // each disk, and for the last time before the manager may end the source. Other managers than
@@ -38,7 +44,7 @@ enum class Manager : uint8_t {
 //
 // If QEMU `daemonizes`, the check lets go of the standard streams too, whose reader waits for them
 // to close.
-Result<int> watch_arrival(const std::vector<std::string>& sockets, bool is_paged, Manager manager,
+Result<int> watch_arrival(std::vector<ArrivingVm> vms, bool is_paged, Manager manager,
                           bool daemonizes = false);
 
 // The options that make that monitor. The first are enough under libvirt, which has a monitor

@@ -51,12 +51,12 @@ void introduce_to_library(QemuCommand& command, const char* file) {
 Result<> prepare_environment(const QemuCommand& command, const std::string& guest, Vm vm) {
   const Result<fs::path> library = find_library();
   if (!library) return fail(library);
-  if (vm.userfaultfd_device) set_variable(preload::kUserfaultfdDevice, vm.userfaultfd_device.get());
+  if (vm.descriptor) set_variable(preload::kUserfaultfdDevice, vm.descriptor.get());
   if (const Result<> allowed = PagedMemory::probe(true); !allowed) {
     ::unsetenv(preload::kUserfaultfdDevice);
     return allowed;
   }
-  if (vm.userfaultfd_device) ::fcntl(vm.userfaultfd_device.release(), F_SETFD, 0);
+  if (vm.descriptor) ::fcntl(vm.descriptor.release(), F_SETFD, 0);
   if (command.asks_for_merging().value_or(is_ksm_running()))
     tell_user("tierswap: KSM cannot merge paged RAM, so this guest's pages are not shared\n");
   if (const auto option = command.asks_for_dumps())

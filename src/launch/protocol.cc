@@ -44,7 +44,7 @@ void send_answer(const Fd& socket, const Result<Vm>& answer) {
           .use = answer->source_never_switches ? Use::incoming_ram : Use::ram},
          answer->socket + '\0' + answer->dimms.text() + '\0' +
              (answer->meets_condition ? kMeetsCondition : ""),
-         answer->userfaultfd_device.get());
+         answer->descriptor.get());
   } else {
     send(socket, {.code = std::to_underlying(answer.error().code)}, answer.error().message);
   }

@@ -25,8 +25,9 @@ struct Vm {
   std::string socket;  // The memory socket, or the disk's.
   uint64_t size_bytes = 0;
   uint64_t resident_bytes = 0;
-  // /dev/userfaultfd, if the daemon may open it. Whoever holds it needs no privilege to page RAM.
-  Fd userfaultfd_device = Fd();
+  // For RAM, /dev/userfaultfd if the daemon may open it: whoever holds that needs no privilege to
+  // page RAM. For an incoming disk, the lock of its arrival; see attach/copy_guard.h.
+  Fd descriptor = Fd();
   DimmVm dimms{};  // Only for a launcher that has named its `dimm_bytes`.
   // The guest migrates from a QEMU that tierswap-qemu has paged. See attach/preload/post_copy.h.
   bool source_never_switches = false;

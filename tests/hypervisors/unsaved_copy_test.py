@@ -7,7 +7,6 @@ from collections.abc import Callable
 
 from tests.harness.bare_guests import MIB, RESUMING, BareGuestTest, in_background
 from tests.harness.idle_qemu import QEMU, IdleQemu, is_qemu_10
-from tests.harness.known_bugs import known_bug
 from tests.harness.nbd_client import PAGE, NbdClient
 from tests.harness.processes import wait_until
 
@@ -102,11 +101,11 @@ class UnsavedCopy(MirroredDisk):
     def test_once_the_guest_has_arrived_its_writes_wait(self) -> None:
         self.check_writes_wait(after_arrival=lambda: None)
 
-    @known_bug("N2244", "its write is refused")
     def test_also_if_another_process_locks_its_guard(self) -> None:
         def lock_guard() -> None:
             guard = next(self.cluster.dir.glob("run/host0/*.nbd.qcow2"))
             fcntl.flock(self.enterContext(guard.open()), fcntl.LOCK_SH)
+            self.assertEqual(next(guard.parent.glob("*.arrival.lock")).stat().st_mode & 0o077, 0, "others can lock it")
 
         self.check_writes_wait(after_arrival=lock_guard)
 

@@ -64,8 +64,10 @@ bool daemonizes(const std::vector<std::string>& command) {
 Result<> become_command(std::vector<std::string> command,
                         const std::optional<std::string>& arrival) {
   if (arrival) {
-    const auto monitor = launch::watch_arrival({*arrival}, /*is_paged=*/true, launch::Manager::user,
-                                               daemonizes(command));
+    std::vector<launch::ArrivingVm> vms;
+    vms.push_back({*arrival});
+    const auto monitor = launch::watch_arrival(std::move(vms), /*is_paged=*/true,
+                                               launch::Manager::user, daemonizes(command));
     if (!monitor) return fail(monitor);
     const auto added = launch::monitor_options_for_any_qemu(*monitor);
     if (!added) return fail(added);

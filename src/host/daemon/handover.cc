@@ -53,8 +53,11 @@ Task<pb::Reply> hand_over(const HostConfig& config, HostControl& control, ShardT
     co_return error_reply(serving.error());
   const GuestRecords records(config.socket_folder());
   auto guests = running_guests(records, now, control.recent_guests());
-  std::erase_if(guests, [&](const auto& each) { return !is_sought(each.first, each.second, request, caller); });
-  if (guests.size() > 1) co_return error_reply({Code::conflict, "several guests here have that UUID"});
+  std::erase_if(guests, [&](const auto& each) {
+    return !is_sought(each.first, each.second, request, caller);
+  });
+  if (guests.size() > 1)
+    co_return error_reply({Code::conflict, "several guests here have that UUID"});
   for (const auto& [name, record] : guests) {
     std::ignore = records.update(name, [](auto& kept) { kept.set_may_run_elsewhere(true); });
     GuestParts parts = with_dimms(records, record, kMaxVmBytes);

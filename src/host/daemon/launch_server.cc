@@ -166,17 +166,23 @@ Task<Result<launch::Vm>> LaunchServer::provide_disk(launch::Request request, Cli
     if (const Result<> heard = source.check_no_silent_source(launcher); !heard)
       co_return fail(heard);
   }
-  const pb::GuestRecord record = plan_disk(request.start, source.is_disputed() ? std::nullopt : former);
+  const pb::GuestRecord record =
+      plan_disk(request.start, source.is_disputed() ? std::nullopt : former);
   const TransientVms::Guest guest{request.name,    request.name,         request.size_bytes,
                                   record.limits(), arrival_from(former), launcher};
   const Result<pb::VmStatus> vm = co_await transient_vms_.admit(guest);
   if (!vm) co_return fail(vm);
   if (co_await source.finds_it_late()) co_return co_await provide_disk(request, launcher, source);
-  Result<> ready = co_await settings_.apply(*vm, record);
-  if (ready && request.use == launch::Use::incoming_disk)
-    ready = add_guard(vm->sockets().nbd(), attach::CopyState::awaited);
-  if (!ready) co_return fail(ready);
-  co_return launch::Vm{vm->sockets().nbd(), request.size_bytes};
+  if (const Result<> applied = co_await settings_.apply(*vm, record); !applied)
+    co_return fail(applied);
+  launch::Vm answer{vm->sockets().nbd(), request.size_bytes};
+  if (request.use != launch::Use::incoming_disk) co_return answer;
+  Result<Fd> lock = attach::take_arrival_lock(answer.socket);
+  if (!lock) co_return fail(lock);
+  answer.descriptor = std::move(*lock);
+  if (const Result<> added = add_guard(answer.socket, attach::CopyState::awaited); !added)
+    co_return fail(added);
+  co_return answer;
 }
 
 Task<Result<launch::Vm>> LaunchServer::provide_ram(launch::Request request, ClientProcess launcher,
@@ -287,7 +293,7 @@ Task<Result<launch::Vm>> LaunchServer::prepare(RamStart start, pb::VmStatus vm,
   co_return launch::Vm{.socket = vm.sockets().memory(),
                        .size_bytes = vm.spec().size_bytes(),
                        .resident_bytes = record.limits().resident_bytes(),
-                       .userfaultfd_device = Fd(::open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)),
+                       .descriptor = Fd(::open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)),
                        .source_never_switches = start.source_never_switches,
                        .meets_condition = true};
 }

@@ -292,6 +292,7 @@ void VmSockets::begin_closing(const std::string& vm) {
   ::unlink(attach::guard_path(entry.paths.memory()).c_str());
   ::unlink(nbd::pause_note_path(entry.paths.nbd()).c_str());
   ::unlink(attach::progress_path(entry.paths.nbd()).c_str());
+  ::unlink(attach::arrival_lock_path(entry.paths.nbd()).c_str());
   if (entry.front_ends) closing_.emplace(vm, std::move(*entry.front_ends));
 }
 

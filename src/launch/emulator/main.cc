@@ -94,8 +94,8 @@ Result<> check_admitted(const SwapDisk& disk, const fs::path& folder) {
 
 // A guest that boots keeps the VM that its XML names, if that is on this host. One that arrives
 // with pages swapped out never does: only a new VM can tell whether all of them were copied.
-Result<> provide(SwapDisk& disk, const QemuCommand& command, const pb::VmLimits& limits,
-                 const fs::path& folder) {
+Result<ArrivingVm> provide(SwapDisk& disk, const QemuCommand& command, const pb::VmLimits& limits,
+                           const fs::path& folder) {
   const bool is_incoming = command.is_incoming();
   pb::GuestStart start = command.start();
   start.mutable_limits()->set_quota_bytes(disk.quota_bytes);
@@ -104,11 +104,13 @@ Result<> provide(SwapDisk& disk, const QemuCommand& command, const pb::VmLimits&
   // Until a daemon serves, its VMs' sockets are missing or dead.
   std::ignore = await_host(folder);
   const bool is_its_own = !is_incoming && attach::is_swap_disk(disk.socket);
+  Fd lock;
   if (!is_its_own) {
-    const Result<Vm> vm = ask_host(
+    Result<Vm> vm = ask_host(
         {folder}, {disk.vm, disk.size_bytes, is_incoming ? Use::incoming_disk : Use::disk, start});
     if (!vm) return fail(vm);
     disk.socket = vm->socket;
+    lock = std::move(vm->descriptor);
   }
   // An incoming disk is new, so nobody else has it. Its first client must be QEMU.
   const Result<> held = attach::hold_swap_disk(disk.socket);
@@ -117,7 +119,9 @@ Result<> provide(SwapDisk& disk, const QemuCommand& command, const pb::VmLimits&
     const Result<Vm> noted = ask_host({folder}, {disk.vm, 0, Use::own_disk, start});
     if (!noted && limits.has_swap_rate_bytes()) return fail(noted);
   }
-  return held && !is_incoming ? check_admitted(disk, folder) : held;
+  const Result<> ready = held && !is_incoming ? check_admitted(disk, folder) : held;
+  if (!ready) return fail(ready);
+  return ArrivingVm{disk.socket, std::move(lock)};
 }
 
 // A host that lacks room or is draining refuses the guest either way, since it would need more
@@ -158,13 +162,13 @@ Result<Ram> page_ram(QemuCommand& command, const Call& call, const pb::VmLimits&
 
 // Returns the options that the check of the migration needs.
 Result<std::vector<std::string>> guard_arrival(const QemuCommand& command,
-                                               const std::vector<std::string>& sockets,
-                                               bool is_paged) {
+                                               std::vector<ArrivingVm> vms, bool is_paged) {
   const Starter starter = command.starter();
   const Manager manager = starter == Starter::libvirt   ? Manager::libvirt
                           : starter == Starter::proxmox ? Manager::proxmox
                                                         : Manager::user;
-  const Result<int> monitor = watch_arrival(sockets, is_paged, manager, command.daemonizes());
+  const Result<int> monitor =
+      watch_arrival(std::move(vms), is_paged, manager, command.daemonizes());
   if (!monitor) return fail(monitor);
   // Paged RAM needs a userfaultfd first, and its library then refuses any other.
   if (const Result<> refused = is_paged ? Result<>() : refuse_post_copy(); !refused)
@@ -193,10 +197,11 @@ Result<std::vector<std::string>> prepare(QemuCommand& command, const Call& call)
     limits = *named;
   }
   const fs::path folder = socket_folder(*disks);
-  std::vector<std::string> sockets;
+  std::vector<ArrivingVm> vms;
   for (SwapDisk& disk : *disks) {
-    if (const Result<> ready = provide(disk, command, limits, folder); !ready) return fail(ready);
-    sockets.push_back(disk.socket);
+    Result<ArrivingVm> vm = provide(disk, command, limits, folder);
+    if (!vm) return fail(vm);
+    vms.push_back(std::move(*vm));
   }
   command.complete_swap_disks(*disks);
   Result<Ram> ram = Ram(std::unexpect, "it has a swap disk");
@@ -204,7 +209,7 @@ Result<std::vector<std::string>> prepare(QemuCommand& command, const Call& call)
   if (disks->empty() || limits.resident_bytes() > 0) ram = page_ram(command, call, limits, folder);
   if (!ram) return fail(ram);
   if (ram->has_value()) {
-    std::ranges::copy(**ram, std::back_inserter(sockets));
+    for (const std::string& socket : **ram) vms.push_back({socket});
   } else {
     ::setenv(kWhyUnpagedVariable, ram->error().c_str(), 1);
     if (disks->empty() && command.starter() == Starter::libvirt)
@@ -212,8 +217,8 @@ Result<std::vector<std::string>> prepare(QemuCommand& command, const Call& call)
     make_room(folder, command.anonymous_ram_bytes());
   }
   std::vector<std::string> words = command.words();
-  if (command.is_incoming() && !sockets.empty()) {
-    const auto options = guard_arrival(command, sockets, ram->has_value());
+  if (command.is_incoming() && !vms.empty()) {
+    const auto options = guard_arrival(command, std::move(vms), ram->has_value());
     if (!options) return options;
     std::ranges::copy(*options, std::back_inserter(words));
   }

@@ -12,8 +12,16 @@ Any lock on the guard means that the guest has yet to arrive: see [K102](1402-k1
 
 ## Fix
 
-None: **this bug is open.** On paper: a note of the arrival would not help against a lock that is taken earlier. The lock's user tells nothing where all domains have one. Left to try: have the check of the migration report the arrival over the launch socket.
+The lock is now on a file of its own, which only the daemon may open. The daemon takes it as it admits the disk, and passes the descriptor to the launcher, whose check keeps it. So it still outlasts a restart of the daemon.
 
 ## Test
 
-`UnsavedCopy.test_also_if_another_process_locks_its_guard` is expected to fail.
+`UnsavedCopy.test_also_if_another_process_locks_its_guard` failed before the fix.
+
+## Cost
+
+A disk that an earlier daemon has admitted still goes by its guard. An earlier launcher drops the new lock, so an outage delays its migration instead of failing it.
+
+## What failed
+
+On paper: a note of the arrival would not help against a lock that is taken earlier. The lock's user tells nothing where all domains have one. A report over the launch socket could come from any member of the group, and a daemon that is down would miss it.

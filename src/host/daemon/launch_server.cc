@@ -359,8 +359,8 @@ Task<Result<launch::Vm>> LaunchServer::make_room(uint64_t ram_bytes, ClientProce
   if (!unpaged_) co_return launch::Vm();
   unpaged_->announce(launcher, ram_bytes);
   const pb::HostStatus now = co_await control_.status();
-  if (now.shard().memory().owed_bytes() > 0)
-    co_return fail(Code::unreachable, "it is taking back loans");
+  if (const Result<> repaid = unpaged_->check_repaid(launcher, now.shard()); !repaid)
+    co_return fail(repaid);
   co_return launch::Vm();
 }
 

@@ -47,9 +47,13 @@ struct Call {
 // The sockets of a guest's paged RAM, or why it has none.
 using Ram = std::expected<std::vector<std::string>, std::string>;
 
+// A running QEMU has replaced itself with this program. Its RAM is in inherited files, and it holds
+// its disks already.
+bool is_live_update() { return std::getenv("QEMU_CPR_EXEC_STATE") != nullptr; }
+
 // This program may be installed under QEMU's name, so the search passes over it.
 Result<std::string> find_qemu(const std::string& name) {
-  if (const char* taken = std::getenv(kTakenForQemu)) {
+  if (const char* taken = std::getenv(kTakenForQemu); taken != nullptr && !is_live_update()) {
     return fail(Code::invalid,
                 fmt::format("{} starts tierswap-qemu, which would start it again; make it a link "
                             "to this program, or put QEMU before it in PATH",
@@ -179,9 +183,7 @@ Result<std::vector<std::string>> guard_arrival(const QemuCommand& command,
 
 // Returns QEMU's command line.
 Result<std::vector<std::string>> prepare(QemuCommand& command, const Call& call) {
-  // A live update has replaced a running QEMU with this program. Its RAM is in inherited files, and
-  // it holds its disks already.
-  if (std::getenv("QEMU_CPR_EXEC_STATE") != nullptr) return command.words();
+  if (is_live_update()) return command.words();
   // `tierswap run` has prepared this QEMU already.
   if (call.stock && std::getenv(preload::kSocket) != nullptr) return command.words();
   Result<std::vector<SwapDisk>> disks = std::vector<SwapDisk>();
@@ -214,7 +216,8 @@ Result<std::vector<std::string>> prepare(QemuCommand& command, const Call& call)
     ::setenv(kWhyUnpagedVariable, ram->error().c_str(), 1);
     if (disks->empty() && command.starter() == Starter::libvirt)
       tell_user("tierswap: this guest is not paged: {}\n", ram->error());
-    make_room(folder, command.anonymous_ram_bytes());
+    if (const Result<> room = await_room(folder, command.anonymous_ram_bytes()); !room)
+      return fail(room);
   }
   std::vector<std::string> words = command.words();
   if (command.is_incoming() && !vms.empty()) {

@@ -83,7 +83,7 @@ TEST(Obstacles, OnlyRamOutsideFilesAndHugePagesTakesFreeMemory) {
   EXPECT_EQ(of_proxmox(ram_in("memory-backend-memfd,share=on")).anonymous_ram_bytes(), 512 << 20);
   EXPECT_EQ(of_proxmox(ram_in("memory-backend-memfd,hugetlb=on")).anonymous_ram_bytes(), 0);
   EXPECT_EQ(of_proxmox(ram_in("memory-backend-file,mem-path=/a")).anonymous_ram_bytes(), 0);
-  EXPECT_EQ(of_proxmox({"-mem-path", "/dev/hugepages"}).anonymous_ram_bytes(), 0);
+  EXPECT_EQ(of_proxmox({"-mem-path", "/mnt/hugepages/2MB"}).anonymous_ram_bytes(), 0);
 }
 
 TEST(Obstacles, TellsHowAGuestComesByNestedVirtualization) {

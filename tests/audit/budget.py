@@ -34,6 +34,7 @@ class Meter:
         self.host, self.metrics, self.tenants, self.log = f"host/{settings['id']}", settings["metrics"], tenants, log
         self.dram = (int(settings["dram"].removesuffix("MiB")) << 20) // PAGE
         self.cap = math.inf  # In pages. Whoever caps the host says so here.
+        self.borrows = False  # From the machine, so that only the cap bounds it. Likewise.
         self.stopped: Tenant | None = None  # Likewise.
         self.published = 0  # The budget in pages, when the daemon last answered.
         threading.Thread(target=self._watch, daemon=True).start()
@@ -71,7 +72,7 @@ class Meter:
         return self._holding(dict(self._guests()))
 
     def _budget(self, limits: Iterable[int]) -> float:
-        entitled, stopped = self.dram + sum(limits), self.stopped
+        entitled, stopped = math.inf if self.borrows else self.dram + sum(limits), self.stopped
         loan = sum(os.stat(path).st_blocks // 8 - limit for path, limit in self._guests([stopped])) if stopped else 0
         return min(self.cap, max(entitled, min(entitled + loan, self.published)))
 

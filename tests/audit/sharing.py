@@ -13,13 +13,16 @@ from tests.audit.stages import during
 from tests.audit.stamps import PAGE
 
 
-def start_sharing(rig, **cluster):
+def start_sharing(rig, sharing="all", **cluster):
     """Two guests of host/0 are busy in turns, and one never is. On host/1 the lender has the least quota that it can run on.
 
     Returns each host's meter.
     """
-    rig.start(sharing="all", **cluster)
+    rig.start(sharing=sharing, **cluster)
     meters = [Meter(node.argv[-1], node.tenants.values, rig.log) for node in rig.find("host/*")]
+    for number, meter in enumerate(meters if sharing == "machine" else []):  # Each cap is a little above the entitlements.
+        meter.cap, meter.borrows = (2800, 2000)[number], True
+        rig.order("host", "set", str(number), f"--memory-cap={meter.cap * PAGE}")
     rig.add_guest("day", 0, 8, 768, borrows=1, thrashing=1, busy_s=8)
     rig.add_guest("night", 0, 8, 768, borrows=1, thrashing=1, busy_s=-8)
     rig.add_guest("asleep", 0, 4, 768, borrows=1, idle=1)
@@ -36,12 +39,21 @@ def await_loan(rig, borrowers=("day", "night")):
     rig.wait_for("a guest to borrow", lambda: any(rig.noted(name, "frames")[-1]["most"] > 768 + 256 for name in borrowers))
 
 
-def loans_through_crashes(rig):
-    start_sharing(rig)
+def crash_beside_loans(rig: Rig, sharing: str) -> None:
+    start_sharing(rig, sharing)
     for turn in range(30):
         during(random.choice([rig.down, rig.down, rig.paused])("host/*"), random.random() / 2, 4 * random.random() ** 2)
         if turn % 10 == 9:
             await_loan(rig)
+
+
+def loans_through_crashes(rig):
+    crash_beside_loans(rig, "all")
+
+
+def loans_of_the_machine_through_crashes(rig: Rig) -> None:
+    """The same under the default `sharing`."""
+    crash_beside_loans(rig, "machine")
 
 
 def restart_beside_stopped_borrowers(rig: Rig, meter: Meter) -> None:

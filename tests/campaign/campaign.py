@@ -55,6 +55,7 @@ def draw_plan(seed):
             host["mib"] = 64
         if rng.random() < 0.6:  # Most batches are stored whole only while whole extents are free.
             hosts[0].update(mib=192, unused_mib=176)
+    plan["sharing"] = "all" if seed % 2 == 0 or plan["opening"] == "upgrade" else None  # None is the default, with a cap for each new guest.
     plan["sequel"] = rng.choice(SEQUELS)
     return plan
 

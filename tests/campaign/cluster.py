@@ -37,7 +37,8 @@ class Cluster:
         machines = {kind: ",".join(address_of(kind, number) for number in range(count)) for kind, count in counts.items()}
         subprocess.run([self.programs[-1], "init", "--dir", self.dir, "--etcd", machines["etcd"], "--pool-nodes", machines["pool"],
                         "--hosts", machines["host"], "--pool-node-nvm", f"{plan['pool_mib']}MiB", "--host-nvm", "64MiB",
-                        "--nvm-write-us", str(plan["write_us"]), "--guest-group", GUEST_GROUP, "--sharing", "all"], check=True, capture_output=True)
+                        "--nvm-write-us", str(plan["write_us"]), "--guest-group", GUEST_GROUP,
+                        *(["--sharing", sharing] if (sharing := plan.get("sharing", "all")) else [])], check=True, capture_output=True)
         for kind, count in counts.items():
             for number in range(count):
                 self.add_node(kind, number).start()

@@ -206,6 +206,8 @@ class Load:
                                                          copied=rng.random() < self.plan["copied"])
                     guest.set_storming(self.storms[vm.host] > 0)
             if guest:
+                if not self.plan.get("sharing", "all"):  # It would borrow all that it needs, and never be paged.
+                    self.cluster.command("host", "set", host.number, "--memory-cap", f"{5 * resident}KiB", "--no-wait", record=False)
                 self.outlive(vm, guest, rng)
             time.sleep(0.5)
 

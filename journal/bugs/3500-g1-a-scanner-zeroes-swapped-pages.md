@@ -17,7 +17,7 @@ The RAM is also registered for minor faults, before any stranger can map it: a w
 - A minor fault on an installed page is served on the guest's fault thread (`pager/remapper.h`). One on any other page is a fault on a hole. The install then punches the stray out and copies again.
 - Linux before 6.4 can map a page only writable. So a touch of an unmapped page that is being evicted counts as a store, and cancels that eviction.
 - Twice a second the pager compares the file's size in memory with the guest's frames, and punches out what is not its own.
-- A new daemon takes over no page that is all zeros, unmapped, and either unflagged, or flagged and saved while other strays exist. If a guest has seen a stray in place of a saved page under an earlier daemon, it is stopped by name.
+- A new daemon takes over no page that is all zeros, unmapped, and either unflagged, or was in transit while other strays exist ([N3857](3857-n3857-a-cleared-page-is-taken-for-a-stray.md)). If a guest has seen a stray in place of a saved page under an earlier daemon, it is stopped by name.
 
 Guests that earlier releases started have no lease, and so are covered from their first attach. An earlier daemon could not serve those faults, which is one reason for disk format 10.
 

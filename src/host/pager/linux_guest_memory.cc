@@ -331,11 +331,10 @@ std::vector<PageRange> LinuxGuestMemory::present() {
   std::optional<std::vector<PageRange>> runs = present_by_flags();
   if (!runs) runs = present_by_search();
   for (const PageRange run : *runs) remapper_.after_installing(run);
+  transits().clear();
   return std::move(*runs);
 }
 
-// Where there are strays, one may also lie in a saved page that the last pager had flagged, but not
-// filled.
 std::vector<PageRange> LinuxGuestMemory::present_by_search() {
   std::vector<bool> is_found(pages());
   bool has_strays = false;
@@ -351,15 +350,31 @@ std::vector<PageRange> LinuxGuestMemory::present_by_search() {
     const bool is_flagged = may_be_present(page);
     // A search may miss a page that the kernel is moving, so each flagged hole is looked up again.
     bool is_own = is_found[page] || (is_flagged && is_present(page));
-    if (is_own && has_strays && (!is_flagged || is_saved(page))) is_own = !are_unseen({page, 1});
-    if (is_own && !is_flagged && is_saved(page))
-      tell_guest_to_stop(filled_by_stranger(page).error());
+    if (is_own && has_strays) is_own = is_guests_own(page);
     if (is_own != is_flagged) set_may_be_present({page, 1}, is_own);
     if (!is_own) continue;
     if (runs.empty() || runs.back().end() != page) runs.push_back({page, 0});
     ++runs.back().count;
   }
   return runs;
+}
+
+// For a page of a file that has strays. It stops the guest where neither answer is safe.
+bool LinuxGuestMemory::is_guests_own(PageNo found) {
+  if (!may_be_present(found)) {
+    if (are_unseen({found, 1})) return false;
+    if (is_saved(found)) tell_guest_to_stop(filled_by_stranger(found).error());
+    return true;
+  }
+  // An installed page keeps its saved bit for a while, and the guest may have cleared it since.
+  if (!is_saved(found) || !transits().includes(found) || !are_unseen({found, 1})) return true;
+  if (!use_.can_read_page_table()) {
+    tell_guest_to_stop(
+        {Code::corrupt, fmt::format("page {} may have been filled behind the pager's back, and its "
+                                    "page table cannot be read",
+                                    found)});
+  }
+  return false;
 }
 
 // Whether these are strays that the guest has never used. It can have used one under a daemon up to
@@ -436,6 +451,8 @@ Result<> LinuxGuestMemory::fill(PageNo first, ByteView contents, bool is_protect
   const Result<NodePolicy> policy =
       placer_ ? placer_->place(pages, NodeRoom::for_next(pages.count)) : NodePolicy();
   if (!policy) return fail(policy);
+  const size_t transit =
+      transits().begin(pages);  // After a failure, it is left for the next pager.
   set_may_be_present(pages, true);
   // A punch that is under way may rely on the last hole of a range.
   for_each_part(pages, [this](PageRange part) {
@@ -451,8 +468,10 @@ Result<> LinuxGuestMemory::fill(PageNo first, ByteView contents, bool is_protect
     if (last_stray.first != page) last_stray = {page, 0};
     return make_way(page, last_stray.second++);
   });
-  if (copied) remapper_.after_installing(pages);
-  return copied;
+  if (!copied) return copied;
+  transits().end(transit);
+  remapper_.after_installing(pages);
+  return {};
 }
 
 // After `no_space` the guest attaches again, and the next pager must find that page unflagged.
@@ -537,8 +556,10 @@ std::vector<PageNo> LinuxGuestMemory::discard(PageRange pages) {
 
 void LinuxGuestMemory::punch(PageRange pages) {
   remapper_.before_discarding(pages);
+  const size_t transit = transits().begin(pages);
   punch_hole(memory_, pages);
   set_may_be_present(pages, false);
+  transits().end(transit);
 }
 
 void LinuxGuestMemory::zero(PageNo page) {
@@ -637,7 +658,8 @@ void LinuxGuestMemory::unmap(PageRange pages) {
 }
 
 void LinuxGuestMemory::stamp(FaultStep step) {
-  static_assert(sizeof(PagerState) <= attach::kFaultStampsOffset);
+  static_assert(sizeof(PagerState) <= Transits::kOffset &&
+                Transits::kOffset + sizeof(Transits) <= attach::kFaultStampsOffset);
   FaultStamps& stamps = *state_.as<FaultStamps>(attach::kFaultStampsOffset);
   stamps[std::to_underlying(step)].store(std::chrono::steady_clock::now(),
                                          std::memory_order_relaxed);

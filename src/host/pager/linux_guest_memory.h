@@ -27,6 +27,7 @@
 #include "host/pager/pin_finder.h"
 #include "host/pager/reaped_ram.h"
 #include "host/pager/remapper.h"
+#include "host/pager/transits.h"
 #include "host/pager/version_sum.h"
 #include "io/guest_memory.h"
 #include "io/linux/watch.h"
@@ -135,6 +136,7 @@ class LinuxGuestMemory final : public GuestMemory {
   LinuxGuestMemory(Link link, std::string name, std::unique_ptr<ReapedRam> ram, Userfaultfd faults,
                    GuardedMapping state);
   PagerState& state() const { return *state_.as<PagerState>(); }
+  Transits& transits() const { return *state_.as<Transits>(Transits::kOffset); }
   std::atomic_ref<uint64_t> word(uint64_t Flags::* flag, PageNo page) const;
   std::atomic_ref<Version> version(PageNo page) const {
     return std::atomic_ref(versions_.as<Version>()[page]);
@@ -155,6 +157,7 @@ class LinuxGuestMemory final : public GuestMemory {
   void punch(PageRange pages);
   void zero(PageNo page);
   Result<> make_way(PageNo stray, int tries);
+  bool is_guests_own(PageNo found);
   bool are_unseen(PageRange pages) const;
   bool guard();  // Against strays, by minor faults.
   bool guard_unless_leased();

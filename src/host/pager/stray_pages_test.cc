@@ -2,7 +2,9 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include "attach/page_flags.h"
 #include "host/pager/raw_guest_test.h"
+#include "host/pager/transits.h"
 
 namespace tierswap {
 namespace {
@@ -57,11 +59,30 @@ TEST_F(StrayPages, NorIfTheyAreFlaggedAsPresent) {
   stop_daemon();
   const PageNo saved = first_hole();
   ASSERT_LT(saved, 64);
-  Mapping::of(raw_->pager_state, 2 * kPageSize).value().as<uint64_t>(kPageSize)[1] |= 1UL << saved;
+  const Mapping notes = Mapping::of(raw_->pager_state, 2 * kPageSize).value();
+  notes.as<Transits>(Transits::kOffset)->begin({saved, 1});
+  notes.as<attach::PageFlags>(kPageSize)->may_be_present |= 1UL << saved;
   scan();
   start_daemon();
   ASSERT_TRUE(raw_->attach(socket_));
   expect_every_mark();
+}
+
+// The last daemon had installed it, and had yet to clear its saved bit.
+TEST_F(StrayPages, DoNotIncludeAPageThatTheGuestHasCleared) {
+  stop_daemon();
+  const auto cleared = static_cast<PageNo>(::lseek(raw_->memory.get(), 0, SEEK_DATA) / kPageSize);
+  ASSERT_EQ(::pwrite(raw_->memory.get(), "", 1, static_cast<off_t>(cleared * kPageSize)), 1);
+  const Mapping notes = Mapping::of(raw_->pager_state, 2 * kPageSize).value();
+  notes.as<attach::PageFlags>(kPageSize)[cleared / 64].saved |= 1UL << cleared % 64;
+  unmap();
+  scan();
+  start_daemon();
+  ASSERT_TRUE(raw_->attach(socket_));
+  auto load = std::async(std::launch::async, [&] { return char{raw_->byte(cleared)}; });
+  EXPECT_EQ(load.wait_for(30s), std::future_status::ready) << "it has been taken for a stray";
+  raw_->faults.set_registered({cleared, 1}, false);
+  EXPECT_EQ(load.get(), 0);
 }
 
 // A daemon up to 0.4.0 did not register the memory for minor faults.

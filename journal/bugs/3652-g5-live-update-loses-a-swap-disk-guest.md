@@ -22,6 +22,10 @@ The daemon lets in a process that it has admitted before, whatever its command l
 
 The printed options now fail a save in every mode, while the guest can carry on. They name TLS credentials that do not exist, `tierswap-no-migration`, which fails each migration with that name. A snapshot uses no TLS, so they also ask for an XBZRLE cache of 1 EiB, which cannot be allocated. Tried with 7.2, 10.0.13 and 11.1.4.
 
+## The same kind: an unpaged guest
+
+A lead said that `cpr-exec` of a guest from before `qemu enable` goes through the stand-in, whose library ends it. With QEMU 11.1 it did. The stand-in now passes a live update on untouched, which it knows by QEMU's variable `QEMU_CPR_EXEC_STATE`. `UnpagedGuest` in the same test fails without that.
+
 ## Options that lost, on paper
 
 QEMU's true blockers of all modes were looked for in its source.

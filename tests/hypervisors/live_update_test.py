@@ -4,7 +4,9 @@ QEMU 7.2 has none, so each is also played in a way that any QEMU can. Put QEMU 1
 """
 
 import json
+import os
 import shlex
+import shutil
 import sys
 import unittest
 from pathlib import Path
@@ -13,6 +15,7 @@ from tests.harness.bare_guests import BareGuestTest
 from tests.harness.idle_qemu import QEMU, IdleQemu
 from tests.harness.linux_guest import LinuxGuest
 from tests.harness.processes import ROOT, run, wait_until
+from tests.harness.switched_root import switched_root
 from tests.hypervisors.migration_test import TwoHostsTest
 
 SHARED_RAM = "-object", "memory-backend-memfd,id=ram,size=160M,share=on", "-machine", "memory-backend=ram,aux-ram-share=on"
@@ -97,6 +100,38 @@ class ClientThatReplacesItself(BareGuestTest):
                     self.assertEqual(updated.monitor("query-named-block-nodes")[0]["image"]["virtual-size"], 16 << 20)
                 with IdleQemu(self.cluster, [*qemu, "-incoming", "defer"]) as stranger:
                     self.assertIn("would not find its pages", stranger.refusal())
+
+
+class UnpagedGuest(BareGuestTest):
+    def test_one_from_before_the_switch_stays_unpaged_through_it(self) -> None:
+        self.start_cluster()
+        stock = shutil.which(QEMU)
+        assert stock
+        switched = switched_root(self.cluster.scratch / "root", Path("/bin/true")) / "bin" / QEMU
+        Path(f"{switched}.stock").unlink()
+        Path(f"{switched}.stock").symlink_to(stock)  # A copy would not find its modules.
+        machine = ["-name", "guest=web", "-chardev", "null,id=charmonitor", "-accel", "tcg", "-m", "32",
+                   "-object", "memory-backend-memfd,id=ram,size=32M", "-machine", "memory-backend=ram"]
+        with IdleQemu(self.cluster, [switched, *machine]) as booted:
+            self.assertEqual(booted.paged_bytes(), 32 << 20)
+        if "cpr-exec" not in modes_of_qemu():
+            updated = self.enterContext(IdleQemu(self.cluster, ["env", "QEMU_CPR_EXEC_STATE=9", switched, *machine, "-incoming", "defer"]))
+            return self.assertEqual(updated.paged_bytes(), 0)
+        options = [*machine, "-machine", "aux-ram-share=on"]
+        qemu = self.enterContext(IdleQemu(self.cluster, [stock, *options]))
+        qemu.monitor("query-status")
+        state, dump = f"file:{self.cluster.scratch}/state", self.cluster.scratch / "dump"
+        ram = next(fd for fd in Path(f"/proc/{qemu.pid()}/fd").iterdir() if "memory-backend-memfd" in str(fd.readlink()))
+        with ram.open("r+b") as file:
+            file.write(contents := os.urandom(4096))
+        qemu.monitor("migrate-set-parameters", mode="cpr-exec", **{"cpr-exec-command": [str(switched), *command_line_of(qemu)[1:], "-incoming", state]})
+        qemu.monitor("migrate", uri=state)
+        assert qemu.process.stdout
+        self.assertTrue(any('"QMP"' in line for line in qemu.process.stdout), "the next QEMU has ended")
+        qemu.monitor("qmp_capabilities")
+        wait_until(lambda: qemu.monitor("query-status")["status"] != "inmigrate", "the guest to be loaded")
+        qemu.monitor("pmemsave", val=0, size=len(contents), filename=str(dump))
+        self.assertEqual((dump.read_bytes(), qemu.paged_bytes()), (contents, 0))
 
 
 if __name__ == "__main__":

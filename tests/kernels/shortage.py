@@ -1,0 +1,102 @@
+"""Linux kills no guest for memory that the host has given to another, and one shortage costs one process.
+
+    python3 -m tests.kernels.boot 6.12 --nodes=2 -- python3 -m unittest tests.kernels.shortage
+"""
+
+import subprocess
+import sys
+import unittest
+from pathlib import Path
+
+from tests.harness.bare_guests import MIB, in_background
+from tests.harness.processes import wait_until
+from tests.kernels.short_machine import MPOL_BIND, ShortMachineTest, free_mib_on, inside, with_policy
+
+
+class ShortNode(ShortMachineTest):
+    def test_a_bound_guest_spills_and_has_its_binding_back_under_the_next_daemon(self) -> None:
+        guest = self.boot_guest("web", 256, 160, bound_to=1)
+        other_program = self.leave_on_node(1, 224)
+        guest.fill_all()
+        self.assert_all_live(guest)
+        self.assertTrue(guest.mib_on(1) > 16 and guest.mib_on(0) > 64, (guest.mib_on(0), guest.mib_on(1)))
+        self.assertIn("NUMA_SPILL", self.cluster.command("status").stdout)
+
+        other_program.close()
+        self.restart_host()
+        wait_until(lambda: self.cluster.vm("web")["resident_limit_bytes"] > 0, "it to attach again")
+        self.cluster.command("vm", "set", "web", "--quota=256MiB", "--resident=32MiB", "--max=32MiB")
+        left_on_0 = guest.mib_on(0)
+        self.cluster.command("vm", "set", "web", "--resident=256MiB", "--max=256MiB")
+        self.assert_all_live(guest)
+        self.assertLessEqual(guest.mib_on(0), left_on_0)
+        self.assertGreater(guest.mib_on(1), 192)
+
+    def test_guests_whose_minimums_do_not_fit_their_node_start_and_live(self) -> None:
+        self.leave_on_node(1, 320)
+        guests = [self.boot_guest(name, 224, 224, bound_to=1) for name in ("first", "second")]
+        self.fill_together(guests)
+        self.assert_all_live(*guests)
+
+    def test_a_borrower_leaves_a_bound_unpaged_guest_its_node(self) -> None:
+        self.leave_on_node(1, 448)
+        borrower = self.boot_guest("borrower", 256, 32, with_policy(MPOL_BIND, 1))
+        borrower.fill_all()
+        self.assertGreater(borrower.mib_on(1), 192)
+        stock = self.boot_guest("stock", 288, None, bound_to=1)
+        wait_until(lambda: free_mib_on(1) > stock.mib, "the borrower to leave that node")
+        self.assertEqual(self.fill_together([borrower, stock]), [borrower, stock])
+        self.assert_all_live(borrower, stock)
+
+    def test_a_guest_is_not_unpaged_into_a_cpuset_that_is_too_small(self) -> None:
+        self.leave_on_node(1, 224)
+        guest = self.boot_guest("web", 256, 160, inside(self.cgroup("web", {"cpuset.mems": 1})))
+        self.assertIn("NUMA nodes of its cpuset", self.cluster.command("vm", "unpage", "web", check=False).stderr)
+        guest.fill_all()
+        self.assert_all_live(guest)
+
+
+class SharedCgroup(ShortMachineTest):
+    def test_what_unpaged_guests_have_yet_to_touch_is_not_lent(self) -> None:
+        under = inside(self.cgroup("guests", {"memory.max": "384M"}))
+        released = self.boot_guest("released", 96, 64, under)
+        self.cluster.command("vm", "unpage", "released")
+        stock = self.boot_guest("stock", 96, None, under)
+        borrower = self.boot_guest("borrower", 256, 32, under)
+        self.assertIn("raise that cgroup's limit", self.start("large", 256, 256, under).failure())
+        borrower.fill_all()
+        self.assertLess(borrower.resident_bytes(), (384 - 2 * 96) * MIB)
+        self.assertEqual(self.fill_together([released, stock]), [released, stock])
+        self.assert_all_live(released, stock, borrower)
+
+
+class RunningOut(ShortMachineTest):
+    def test_a_limit_that_three_of_four_guests_fit_costs_one(self) -> None:
+        """It is lowered after they were promised their minimums, each of which is nearly all of the RAM."""
+        self.boot_guest("reader", 16, None)  # QEMU's code is then not charged to the cgroup, which would only read it again and again.
+        cgroup = self.cgroup("guests")
+        guests = [self.boot_guest(f"web{number}", 96, 96, inside(cgroup)) for number in range(4)]
+        for guest in guests:
+            self.cluster.command("vm", "set", guest.name, "--min=96MiB")
+        (cgroup / "memory.max").write_text(str(int((cgroup / "memory.current").read_text()) + 336 * MIB))
+        survivors = self.fill_together(guests)
+        self.assertEqual(len(survivors), 3)
+        self.assertEqual([guest.wrong_mibs() for guest in survivors], [[]] * 3)
+
+    def test_a_program_that_outgrows_the_machine_is_the_only_victim(self) -> None:
+        self.leave_on_node(1, 320)
+        self.leave_on_node(0, 448)
+        guests = [self.boot_guest(f"web{number}", 128, 32) for number in range(3)]
+        self.fill_together(guests)
+        for guest in guests:
+            scores = {Path(f"/proc/{pid}/oom_score_adj").read_text() for pid in (guest.process.pid, guest.pid())}
+            self.assertEqual(scores, {"-800\n"}, "QEMU ends with its launcher")
+        rewriting = in_background(lambda: self.fill_together(guests))
+        program = subprocess.run([sys.executable, "-Sc", "import mmap; mmap.mmap(-1, 1500 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE)"], check=False)
+        self.assertEqual((program.returncode, self.new_kills(), rewriting.result()), (-9, 1, guests))
+        self.kills_before += 1
+        self.assert_all_live(*guests)
+
+
+if __name__ == "__main__":
+    unittest.main()

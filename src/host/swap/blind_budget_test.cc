@@ -1,6 +1,8 @@
-// What the budget does while it cannot tell how much memory the machine has left.
+// What the budget does while it cannot tell how much memory the machine has left, or what absent
+// guests hold.
 #include <gtest/gtest.h>
 
+#include "base/limits.h"
 #include "host/swap/memory_budget.h"
 #include "sim/world.h"
 
@@ -13,7 +15,8 @@ constexpr int64_t kEntitlement = 1000;
 struct Borrower final : MemoryBudget::User {
   bool is_guest() const override { return true; }
   void describe(MemoryShare& share) const override {
-    share.minimum = share.entitlement = kEntitlement;
+    share.minimum = kEntitlement / 8;
+    share.entitlement = kEntitlement;
     share.maximum = 100 * kEntitlement;
   }
   void measure(MemoryShare& share, Duration) override {
@@ -67,6 +70,21 @@ TEST_P(BlindBudgetTest, PromisesARunningGuestNothingMore) {
   reading = GetParam();
   EXPECT_TRUE(running.check(kEntitlement));
   EXPECT_TRUE(failed_with(running.check(kEntitlement + 1), Code::unreachable));
+}
+
+// Under Sharing::machine a guest's last limit is only what it had in use.
+TEST(BlindBudgetOfAbsentees, AGuestThatReturnsFirstHasItsEntitlementIfTheMachineHasRoom) {
+  sim::World world;
+  const MachineMemory machine{.available = 50 * kEntitlement - MachineMemory().room_for_loans()};
+  MemoryBudget budget(world.loop, Sharing::machine, 600 * kPageSize, {}, [&] { return machine; });
+  MemoryBudget::Reservation stopped(budget, "stopped");
+  const MemoryBudget::Absentee absentee(stopped, 100);
+  Borrower guest;
+  guest.pages = 500;
+  MemoryBudget::Membership membership(budget, guest, true);
+  membership.update();
+  EXPECT_EQ(guest.pages, kEntitlement);
+  EXPECT_GE(budget.status(0.01).budget_bytes(), (kEntitlement + 100) * kPageSize);
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, BlindBudgetTest,

@@ -90,10 +90,7 @@ MemoryBudget::Membership::~Membership() {
 void MemoryBudget::Membership::update() {
   if (finder_) note(finder_());
   const int64_t before = std::exchange(entitlement_, described(*this).entitlement);
-  const int64_t brought = budget_.brought_by(entitlement_ - before);
-  budget_.allowance_ += brought;
-  // The budget in force includes what absentees hold, and total() does not.
-  if (budget_.absentees_ > 0 && brought > 0) budget_.put_in_force(budget_.in_force_ + brought);
+  budget_.bring(entitlement_ - before);
   budget_.fit();
 }
 
@@ -317,6 +314,13 @@ int64_t MemoryBudget::brought_by(int64_t more_entitlement) const {
   return std::max<int64_t>(std::min(more_entitlement, room), 0);
 }
 
+// The budget in force includes what absentees hold, and total() does not.
+void MemoryBudget::bring(int64_t more_entitlement) {
+  const int64_t brought = brought_by(more_entitlement);
+  allowance_ += brought;
+  if (absentees_ > 0 && brought > 0) put_in_force(in_force_ + brought);
+}
+
 bool MemoryBudget::is_early() const {
   return loop_.now() < last_return_ + tuning::kLenderReturnTimeout;
 }
@@ -465,6 +469,11 @@ void MemoryBudget::bound_by_enclosures() {
 std::vector<MemoryShare*> MemoryBudget::describe_all() {
   read_machine();
   if (absentees_ == 0) allowance_ = total();
+  // No absentee holds what the machine shows to be free.
+  if (absentees_ > 0 && machine_) {
+    const int64_t due = std::min(sum_of(&MemoryShare::entitlement), machine_->for_loans);
+    if (due > allowance_) bring(due - allowance_);
+  }
   std::vector<MemoryShare*> shares;
   for (Membership* member : members_) {
     member->share_ = described(*member);

@@ -181,6 +181,7 @@ class MemoryBudget {
   int64_t wanted() const;  // What the members would get if they were alone, and had no cap.
   int64_t promised() const;
   int64_t brought_by(int64_t more_entitlement) const;
+  void bring(int64_t more_entitlement);
   bool is_early() const;  // Absentees may be about to return.
   std::optional<int64_t> held_by_stopped_guests() const;
   int64_t total() const;  // What the members are to hold between them.

@@ -4,6 +4,7 @@
 #include <sys/sysmacros.h>
 
 #include <charconv>
+#include <set>
 #include <sstream>
 
 #include "attach/memfd.h"
@@ -74,19 +75,32 @@ struct Region {
   dev_t device = 0;
 };
 
+// A guest may touch only the part of a virtio-mem device that its operator has asked for, which
+// nothing here shows. Its pages count as they are touched, like another program's.
+std::multiset<uint64_t> blocks_left_out(const launch::QemuCommand& command) {
+  const auto is_virtio_mem = [](const std::string& word) { return word.contains("virtio-mem"); };
+  std::multiset<uint64_t> sizes;
+  if (std::ranges::none_of(command.words(), is_virtio_mem)) return sizes;
+  for (const preload::Block& block : command.memory_blocks()) {
+    if (!block.is_ram) sizes.insert(block.bytes);
+  }
+  return sizes;
+}
+
 Result<uint64_t> mapped_ram_of(const fs::path& process, const launch::QemuCommand& command) {
   const Result<std::string> maps = read_kernel_file(process / "maps");
   const Result<FileSystems> types = maps ? file_systems_of(process) : fail(maps);
   if (!types) return fail(types);
   const std::vector<preload::Block> blocks = command.memory_blocks();
+  std::multiset<uint64_t> left_out = blocks_left_out(command);
   uint64_t bytes = 0;
   std::istringstream lines(*maps);
   for (std::string line; std::getline(lines, line);) {
     const Region region(line);
     const bool may_be_ram = region.bytes >= kSmallestDimmBytes ||
                             std::ranges::count(blocks, region.bytes, &preload::Block::bytes) > 0;
-    if (may_be_ram && region.takes_memory(*types) && !line.contains("/memfd:tcg-jit"))
-      bytes += region.bytes;
+    if (!may_be_ram || !region.takes_memory(*types) || line.contains("/memfd:tcg-jit")) continue;
+    if (left_out.extract(region.bytes).empty()) bytes += region.bytes;
   }
   return bytes;
 }

@@ -7,8 +7,8 @@
 namespace tierswap {
 
 // Its RAM is what it has mapped, so with plugged DIMMs and files on tmpfs, or what was announced if
-// that is more. Huge pages and files on a disk are left out. `root` holds proc. It fails with
-// `not_found` if the process has ended.
+// that is more. Huge pages, files on a disk and virtio-mem are left out. `root` holds proc. It
+// fails with `not_found` if the process has ended.
 Result<UntouchedRam> measure_unpaged_ram(pid_t process, uint64_t announced_bytes,
                                          const std::filesystem::path& root = "/");
 

@@ -64,6 +64,15 @@ TEST_F(UnpagedRamTest, LeavesOutWhatTakesNoFreeMemory) {
   EXPECT_EQ(untouched_mib(512, "---p", "00:00"), 0) << "mere addresses";
 }
 
+TEST_F(UnpagedRamTest, LeavesOutTheRoomThatVirtioMemKeepsForLater) {
+  write_command("-object", "memory-backend-ram,id=later,size=512M");
+  EXPECT_EQ(untouched_mib(512, "rw-p", "00:00"), 509);
+  std::ofstream(process_ / "cmdline", std::ios::app)
+      << "-device" << '\0' << "virtio-mem-pci,memdev=later" << '\0';
+  EXPECT_EQ(untouched_mib(512, "rw-p", "00:00"), 0);
+  EXPECT_EQ(untouched_mib(256, "rw-p", "00:00"), 253);
+}
+
 TEST_F(UnpagedRamTest, AFailedReadIsNotTheEndOfTheGuest) {
   EXPECT_TRUE(failed_with(measure(), Code::not_found));
   fs::create_directory(process_ / "maps");

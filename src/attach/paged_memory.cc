@@ -152,10 +152,6 @@ void PagedMemory::free(PageRange pages) {
               static_cast<off_t>(pages.count * kPageSize));
 }
 
-void PagedMemory::check_binding() const {
-  std::ignore = parts_->link->free({static_cast<PageNo>(bytes_.size() / kPageSize), 0});
-}
-
 uint64_t PagedMemory::next_present_byte(uint64_t offset) const {
   const off_t found = ::lseek(parts_->memory.fd.get(), static_cast<off_t>(offset), SEEK_DATA);
   if (found >= 0) return found;

@@ -44,10 +44,6 @@ class PagedMemory {
   // The pages read as zeros afterwards. One call for a range costs little more than for one page.
   void free(PageRange pages);
 
-  // Call it after binding a part of the memory to NUMA nodes, but only before the guest has run. It
-  // does not return if the guest's minimum does not fit them: the guest is stopped instead.
-  void check_binding() const;
-
   // What the kernel says the memory holds now. One cheap system call.
   uint64_t resident_bytes() const;
   // The offset of the first present page from that one on. It is the size if there is none.

@@ -29,9 +29,6 @@ Result<> check_is_set_up(const std::filesystem::path& folder);
 // Has the host take back what it has lent of the memory that an unpaged guest will need, and waits
 // while that goes on. It fails if the host cannot, and the machine lacks that memory.
 Result<> await_room(const std::filesystem::path& folder, uint64_t ram_bytes);
-inline void make_room(const std::filesystem::path& folder, uint64_t ram_bytes) {
-  std::ignore = await_room(folder, ram_bytes);
-}
 // The daemon's answer while it is worth waiting, and the error once it is not.
 inline constexpr const char* kIsTakingBackLoans = "paged guests are repaying their loans";
 std::string lacks_room_for(uint64_t ram_bytes, const std::string& why);

@@ -420,10 +420,6 @@ void for_each_paged_memory(const std::function<void(const PagedMemory&)>& visit)
   for (const auto& block : plugged.load()->blocks()) visit(*block);
 }
 
-void note_ram_is_bound() {
-  if (!is_machine_made) for_each_paged_memory(&PagedMemory::check_binding);
-}
-
 bool free_ram(const void* address, size_t bytes) {
   const std::shared_ptr<PagedMemory> block =
       plugged == nullptr ? nullptr : plugged.load()->block_at(address);

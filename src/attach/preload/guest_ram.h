@@ -45,10 +45,6 @@ bool has_ram();  // False in a forked child, which does not inherit it.
 // One for each VM that holds a part of it.
 void for_each_paged_memory(const std::function<void(const PagedMemory&)>& visit);
 
-// Call it once a part of the RAM has been bound to NUMA nodes. Until the machine is made, the
-// process ends if the guest's minimum does not fit them.
-void note_ram_is_bound();
-
 // The pages read as zeros afterwards. Fails if they are not whole pages of the RAM.
 bool free_ram(const void* address, size_t bytes);
 

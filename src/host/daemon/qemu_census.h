@@ -37,10 +37,6 @@ Result<launch::QemuCommand> command_of(const std::filesystem::path& process);
 // folder, it finds every QEMU of the machine. It fails rather than leave one out.
 Result<std::vector<Qemu>> list_qemus(const std::filesystem::path& proc,
                                      const std::optional<std::filesystem::path>& socket_folder);
-inline std::vector<Qemu> find_qemus(const std::filesystem::path& proc,
-                                    const std::optional<std::filesystem::path>& socket_folder) {
-  return list_qemus(proc, socket_folder).value_or(std::vector<Qemu>());
-}
 
 struct Accounting {
   std::string vm;  // Of its RAM, while that is paged.

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import mmap
 import os
 import re
 import sys
@@ -19,6 +20,7 @@ from tests.harness.processes import run, wait_until
 CGROUPS = Path("/sys/fs/cgroup")
 SYS_SET_MEMPOLICY = 238
 MPOL_DEFAULT, MPOL_BIND, MPOL_INTERLEAVE = 0, 2, 3
+MAP_LOCKED = 0x2000
 MOST_RAM_PER_DUMP_MIB = 8
 AS_NUMACTL = f"""import ctypes, os, sys
 nodes = ctypes.c_ulong(int(sys.argv[2]))
@@ -34,6 +36,11 @@ def free_mib_on(node: int) -> int:
     """With the cache that Linux can drop."""
     text = Path(f"/sys/devices/system/node/node{node}/meminfo").read_text()
     return sum(map(int, re.findall(r"(?:MemFree|ctive\(file\)):\s*(\d+)", text))) // 1024
+
+
+def shared_mib_on(node: int) -> int:
+    """Paged RAM is among that, whether or not its guest has it mapped."""
+    return int(re.findall(r"Shmem:\s*(\d+)", Path(f"/sys/devices/system/node/node{node}/meminfo").read_text())[0]) // 1024
 
 
 def with_policy(mode: int, *nodes: int) -> list[object]:
@@ -72,11 +79,6 @@ class Guest(BareGuest):
                     wrong += [mib for mib in part if saved.read(MIB) != bytes([self._byte_of(mib)]) * MIB]
         return wrong
 
-    def mib_on(self, node: int) -> int:
-        """Of its paged RAM, as far as it has that mapped."""
-        lines = [line for line in Path(f"/proc/{self.pid()}/numa_maps").read_text().splitlines() if "tierswap-guest" in line]
-        return sum(map(int, re.findall(rf" N{node}=(\d+)", "".join(lines)))) // 256
-
 
 @unittest.skipUnless(Path("/job/command").exists(), "needs the emulated machine")
 class ShortMachineTest(BareGuestTest):
@@ -111,6 +113,16 @@ class ShortMachineTest(BareGuestTest):
         os.posix_fallocate(ballast, 0, max(free_mib_on(node) - mib, 1) * MIB)
         self.assertEqual(libc.syscall(SYS_SET_MEMPOLICY, MPOL_DEFAULT, None, 0), 0)
         return held
+
+    def lock_all_code(self) -> None:
+        """Otherwise a full machine reads its programs again and again, and takes minutes to run out."""
+        with contextlib.ExitStack() as files:
+            mapped = set()
+            for maps in Path("/proc").glob("[0-9]*/maps"):
+                with contextlib.suppress(OSError):
+                    mapped.update(re.findall(r" r-xp .* (/\S+)$", maps.read_text(), re.MULTILINE))
+            for path in filter(os.path.exists, mapped):
+                self.enterContext(mmap.mmap(files.enter_context(open(path, "rb")).fileno(), 0, mmap.MAP_SHARED | MAP_LOCKED, mmap.PROT_READ))
 
     def start(self, name: str, mib: int, entitled_mib: int | None, under: Sequence[object] = (), bound_to: int | None = None) -> Guest:
         """Without an entitlement it is a stock QEMU. A paged guest has a domain's quota. It does not wait for QEMU."""

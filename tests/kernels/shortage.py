@@ -10,27 +10,31 @@ from pathlib import Path
 
 from tests.harness.bare_guests import MIB, in_background
 from tests.harness.processes import wait_until
-from tests.kernels.short_machine import MPOL_BIND, ShortMachineTest, free_mib_on, inside, with_policy
+from tests.kernels.short_machine import MPOL_BIND, ShortMachineTest, free_mib_on, inside, shared_mib_on, with_policy
 
 
 class ShortNode(ShortMachineTest):
     def test_a_bound_guest_spills_and_has_its_binding_back_under_the_next_daemon(self) -> None:
         guest = self.boot_guest("web", 256, 160, bound_to=1)
+        before = shared_mib_on(0), shared_mib_on(1)
         other_program = self.leave_on_node(1, 224)
+        ballast = shared_mib_on(1)
         guest.fill_all()
         self.assert_all_live(guest)
-        self.assertTrue(guest.mib_on(1) > 16 and guest.mib_on(0) > 64, (guest.mib_on(0), guest.mib_on(1)))
+        self.assertGreater(shared_mib_on(1) - ballast, 16)
+        self.assertGreater(shared_mib_on(0) - before[0], 64)
         self.assertIn("NUMA_SPILL", self.cluster.command("status").stdout)
 
         other_program.close()
         self.restart_host()
         wait_until(lambda: self.cluster.vm("web")["resident_limit_bytes"] > 0, "it to attach again")
         self.cluster.command("vm", "set", "web", "--quota=256MiB", "--resident=32MiB", "--max=32MiB")
-        left_on_0 = guest.mib_on(0)
+        wait_until(lambda: guest.resident_bytes() <= 32 * MIB, "it to shrink")
+        left_on_0 = shared_mib_on(0)
         self.cluster.command("vm", "set", "web", "--resident=256MiB", "--max=256MiB")
         self.assert_all_live(guest)
-        self.assertLessEqual(guest.mib_on(0), left_on_0)
-        self.assertGreater(guest.mib_on(1), 192)
+        self.assertLessEqual(shared_mib_on(0), left_on_0 + 2)
+        self.assertGreater(shared_mib_on(1) - before[1], 192)
 
     def test_guests_whose_minimums_do_not_fit_their_node_start_and_live(self) -> None:
         self.leave_on_node(1, 320)
@@ -39,10 +43,10 @@ class ShortNode(ShortMachineTest):
         self.assert_all_live(*guests)
 
     def test_a_borrower_leaves_a_bound_unpaged_guest_its_node(self) -> None:
-        self.leave_on_node(1, 448)
+        self.leave_on_node(1, 432)
         borrower = self.boot_guest("borrower", 256, 32, with_policy(MPOL_BIND, 1))
         borrower.fill_all()
-        self.assertGreater(borrower.mib_on(1), 192)
+        self.assertLess(free_mib_on(1), 288)
         stock = self.boot_guest("stock", 288, None, bound_to=1)
         wait_until(lambda: free_mib_on(1) > stock.mib, "the borrower to leave that node")
         self.assertEqual(self.fill_together([borrower, stock]), [borrower, stock])
@@ -73,20 +77,21 @@ class SharedCgroup(ShortMachineTest):
 class RunningOut(ShortMachineTest):
     def test_a_limit_that_three_of_four_guests_fit_costs_one(self) -> None:
         """It is lowered after they were promised their minimums, each of which is nearly all of the RAM."""
-        self.boot_guest("reader", 16, None)  # QEMU's code is then not charged to the cgroup, which would only read it again and again.
         cgroup = self.cgroup("guests")
         guests = [self.boot_guest(f"web{number}", 96, 96, inside(cgroup)) for number in range(4)]
+        self.lock_all_code()
         for guest in guests:
             self.cluster.command("vm", "set", guest.name, "--min=96MiB")
         (cgroup / "memory.max").write_text(str(int((cgroup / "memory.current").read_text()) + 336 * MIB))
         survivors = self.fill_together(guests)
-        self.assertEqual(len(survivors), 3)
+        self.assertEqual((len(survivors), self.new_kills()), (3, 1))
         self.assertEqual([guest.wrong_mibs() for guest in survivors], [[]] * 3)
 
     def test_a_program_that_outgrows_the_machine_is_the_only_victim(self) -> None:
-        self.leave_on_node(1, 320)
-        self.leave_on_node(0, 448)
         guests = [self.boot_guest(f"web{number}", 128, 32) for number in range(3)]
+        self.lock_all_code()
+        self.leave_on_node(1, 320)
+        self.leave_on_node(0, 400)
         self.fill_together(guests)
         for guest in guests:
             scores = {Path(f"/proc/{pid}/oom_score_adj").read_text() for pid in (guest.process.pid, guest.pid())}

@@ -88,7 +88,7 @@ class ShortMachineTest(BareGuestTest):
         run("mount", "-t", "cgroup2", "none", CGROUPS)
         self.addCleanup(run, "umount", CGROUPS)
         (CGROUPS / "cgroup.subtree_control").write_text("+cpuset +memory")
-        self.start_cluster(sharing=self.sharing, pool_nodes=0, host_nvm="1GiB", overbook=4)
+        self.start_cluster(sharing=self.sharing, pool_nodes=0, host_nvm="384MiB", overbook=4)
         self.restart_host(shield=True)
         self.kills_before = kills()
 

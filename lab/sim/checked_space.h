@@ -55,6 +55,7 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
   bool accept_guest(GuestClaim noted) override;
   GuestClaim claim() const override { return vm_.memory.cache.claim(); }
   void note_guest_checks_versions() override;
+  bool may_be_on_wrong_disk() const override { return vm_.memory.cache.may_be_on_wrong_disk(); }
   void note_detached() override;
   Task<> await_detached() override { return vm_.memory.cache.await_detached(); }
   Version version_of(PageNo page) const override;

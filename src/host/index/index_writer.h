@@ -66,6 +66,9 @@ class IndexWriter {
   bool is_stand_in() const { return is_unchanged() && index_.start_state().is_stand_in(); }
   // Ends both, with the next commit.
   void note_change();
+  // Whether this is a stand-in, and no operator has told this run to give up pages.
+  bool may_be_wrong_disk() const { return is_stand_in() && !has_discarded_; }
+  void note_discarded() { has_discarded_ = true; }
 
   // See Journal.
   CommitCounter counter() const { return journal_.counter(); }
@@ -89,6 +92,7 @@ class IndexWriter {
   std::map<VmId, pb::HostChange> batches_;
   std::map<VmId, VmState::Guest> guests_;
   uint32_t batched_updates_ = 0;
+  bool has_discarded_ = false;
   std::optional<pb::HostChange::Silence> silence_;
 };
 

@@ -23,6 +23,7 @@ Evictor::Evictor(Loop& loop, WorkerScope& workers, GuestMemory& memory,
       collector_(collector),
       on_frames_changed_(std::move(on_frames_changed)),
       throttle_(frames, backend),
+      hold_(loop, backend, frames),
       snapshots_taken_(loop),
       shortage_(loop),
       saved_(loop),
@@ -42,7 +43,30 @@ void Evictor::set_frames_awaited(uint32_t pages) {
   if (frames_.vacant() <= 0 || throttle_.victims_wanted(false) > 0) shortage_.notify();
 }
 
+Task<> Evictor::hold_swap_outs(std::function<uint32_t()> frames_owed) {
+  if (!hold_.is_on()) co_return;
+  co_await hold_.run(std::move(frames_owed));
+  shortage_.notify();
+}
+
+Task<> Evictor::choose_while_held() {
+  while (hold_.is_on()) {
+    if (!hold_.is_out_of_frames() || throttle_.victims() > 0 ||
+        frames_.limit() >= frames_.pages()) {
+      co_await shortage_.wait();
+      continue;
+    }
+    if (std::vector<PageNo> victims = hold_.choose_victims(); victims.empty()) {
+      on_frames_changed_();
+    } else {
+      tasks_.spawn(evict(std::move(victims), /*is_arriving=*/false));
+    }
+    co_await loop_.sleep(tuning::kEvictionRetryDelay);
+  }
+}
+
 Task<> Evictor::choose_loop() {
+  co_await choose_while_held();
   for (;;) {
     while (batches_on_workers_ == tuning::kMaxSnapshotJobs) co_await snapshots_taken_.wait();
     if (loop_.now() < resume_at_) co_await loop_.sleep(resume_at_ - loop_.now());
@@ -268,7 +292,7 @@ bool Evictor::try_settle_without_write(const Victim& victim) {
   } else if (victim.has_good_copy &&
              cache_.swap_out_unchanged(page, victim.origin.version, victim.contents)) {
     on_saved(page, victim.origin.version);
-  } else if (backpressure_.is_unreachable(page)) {
+  } else if (backpressure_.is_unreachable(page) || (hold_.is_on() && victim.outcome == unchanged)) {
     cancel(page);
   } else {
     return false;
@@ -330,7 +354,7 @@ void Evictor::on_store(PageNo page) {
     }
     rare_path<"pager: store to an outgoing page">();
     cancel_credit_ = std::max<int64_t>(cancel_credit_ - 1, 0);
-    frames_.keep(page);
+    hold_.keep(page);
   }
   memory_.unprotect({page, 1});
 }
@@ -366,7 +390,7 @@ void Evictor::on_saved(PageNo page, Version version) {
 void Evictor::cancel(PageNo page) {
   if (frames_.state(page) == PageState::outgoing) {
     rare_path<"pager: blocked eviction cancelled">();
-    frames_.keep(page);
+    hold_.keep(page);
     memory_.unprotect({page, 1});
     resume_at_ = loop_.now() + tuning::kEvictionRetryDelay;
   }

@@ -14,6 +14,7 @@
 
 #include "host/pager/eviction_throttle.h"
 #include "host/pager/stale_copy_collector.h"
+#include "host/pager/swap_out_hold.h"
 #include "io/worker_scope.h"
 
 namespace tierswap {
@@ -24,6 +25,8 @@ class Evictor {
           Frames& frames, StaleCopyCollector& collector, std::function<void()> on_frames_changed);
 
   void start();
+  // See SwapOutHold::run().
+  Task<> hold_swap_outs(std::function<uint32_t()> frames_owed);
   void on_frame_taken(Time when) { throttle_.on_frame_taken(when); }
   // How many pages are waiting for a frame. Call it whenever that or the vacant frames may differ.
   void set_frames_awaited(uint32_t pages);
@@ -67,6 +70,7 @@ class Evictor {
   };
 
   Task<> choose_loop();
+  Task<> choose_while_held();
   Task<> evict(std::vector<PageNo> pages, bool is_arriving);
   std::vector<PageNo> untouched(std::span<const PageNo> pages, std::span<const Victim> victims,
                                 uint32_t max_spared) const;
@@ -103,6 +107,7 @@ class Evictor {
   StaleCopyCollector& collector_;
   std::function<void()> on_frames_changed_;
   EvictionThrottle throttle_;
+  SwapOutHold hold_;
 
   int64_t spare_credit_ = tuning::kMaxSpareCredit;
   int64_t cancel_credit_ = tuning::kMaxCancelCredit;

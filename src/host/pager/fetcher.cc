@@ -1,6 +1,7 @@
 #include "host/pager/fetcher.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "base/rare_path.h"
 #include "host/pager/page_versions.h"
@@ -14,6 +15,7 @@ Fetcher::Fetcher(Loop& loop, GuestMemory& memory, const MemoryBackend& backend, 
     : loop_(loop),
       memory_(memory),
       space_(backend.space),
+      cache_(backend.cache),
       backpressure_(backend.backpressure),
       metrics_(backend.metrics),
       frames_(frames),
@@ -82,6 +84,13 @@ Task<> Fetcher::read(PageNo page, Need need) {
     load.is_unreadable = true;
     need = load.need;
   }
+  if (may_be_on_other_disk(page, read.version)) {
+    if (load.need == Need::prefetch) {
+      drop(page);
+      co_return start_prefetches();
+    }
+    co_await await_other_disk(page, read.version);
+  }
   load.is_unreadable = false;
   load.read = std::move(read);
   load.frame_awaited_since = loop_.now();
@@ -93,6 +102,24 @@ Task<> Fetcher::read(PageNo page, Need need) {
     queue_for_frame(page);
   }
   install_ready();
+}
+
+bool Fetcher::may_be_on_other_disk(PageNo page, Version found) const {
+  return cache_.may_be_on_wrong_disk() && memory_.is_saved(page) &&
+         !is_expected(memory_, page, found);
+}
+
+// The next daemon may have the right disk, and the guest then repeats its fault.
+Task<> Fetcher::await_other_disk(PageNo page, Version found) {
+  rare_path<"pager: guest waits for a page that may be on another disk">();
+  if (!unreadable_page()) {
+    spdlog::warn(
+        "VM {} waits for page {}, which this disk lacks. If this is the wrong disk, stop this "
+        "daemon and start it on the right one. The guest is stopped once a page or a VM changes",
+        space_.spec().name(), page);
+  }
+  loads_.at(page).is_unreadable = true;
+  while (may_be_on_other_disk(page, found)) co_await loop_.sleep(tuning::kWrongDiskPollInterval);
 }
 
 void Fetcher::queue_for_frame(PageNo page) {

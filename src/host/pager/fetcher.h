@@ -26,7 +26,8 @@ class Fetcher {
   void on_frames_vacated() { install_ready(); }
   // The pages that have been read and have no frame yet.
   uint32_t frames_wanted() const { return demanded_.size() + prefetched_.size(); }
-  // A page that the guest is waiting for because its record does not read right, if there is one.
+  // A page that the guest is waiting for, if there is one, because its record does not read right
+  // or may be on another disk.
   std::optional<PageNo> unreadable_page() const;
 
  private:
@@ -42,6 +43,8 @@ class Fetcher {
   void start(PageNo page, Load& load);
   void start_prefetches();
   Task<> read(PageNo page, Need need);
+  bool may_be_on_other_disk(PageNo page, Version found) const;
+  Task<> await_other_disk(PageNo page, Version found);
   void queue_for_frame(PageNo page);
   void install_ready();
   void install(PageNo page);
@@ -52,6 +55,7 @@ class Fetcher {
   Loop& loop_;
   GuestMemory& memory_;
   SwapSpace& space_;
+  const SwapCache& cache_;
   const Backpressure& backpressure_;
   const FrontEndMetrics metrics_;
   Frames& frames_;

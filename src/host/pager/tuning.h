@@ -144,6 +144,14 @@ constexpr Duration kCpusetRereadInterval = 100ms;
 // those get pinned too.
 constexpr Duration kAllPinnedTime = 2s;
 constexpr uint32_t kMinOverdraftFrames = 1024;
+
+// While its host may be on the wrong disk (swap_out_hold.h), a guest that is out of frames gives up
+// so many pages at once, or else gets so many more frames. That is enough for any instruction.
+constexpr uint32_t kHeldBatchPages = 16;
+// Each restart on that disk may take a batch. A guest that is further above its limit must shrink.
+constexpr uint32_t kMaxHeldExcessFrames = 4 * kHeldBatchPages;
+// How soon a guest notices that the disk has changed. A host may stay unchanged for days.
+constexpr Duration kWrongDiskPollInterval = 100ms;
 // One guest's burst of evictions takes no more workers than this, so other guests keep their cores.
 constexpr uint32_t kMaxSnapshotJobs = 2;
 // Victims are read so many at a time, which is just within what the allocator caches for a thread.

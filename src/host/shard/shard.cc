@@ -182,6 +182,7 @@ Task<> Shard::Parts::carry_out(StartPlan plan) {
                   scope.spawn(step_down(is_later_boot(higher, own), kTakenOver));
                 });
   const bool has_discarded = co_await take_over_pages(plan);
+  if (has_discarded) index_writer.note_discarded();
   co_await begin_recording(plan, has_discarded);
   co_await publish_start(plan);
 }

@@ -218,9 +218,9 @@ bool Vm::swap_out_unchanged(PageNo page, Version version, const PackedPage& cont
   if (entry.version != version || entry.location.is_lost() || state_.table.is_busy(page))
     return false;
   if (entry.location.is_zero()) return contents.is_zero();
-  // The guest's memory may be the last copy. While no write is possible, one other must do.
-  if (entry.location.in_pool() &&
-      reader_.known_copies(entry.location) < (writer_.can_change_pool_pages() ? 2 : 1)) {
+  // The guest's memory may be the last copy. While no write is possible or safe, one other must do.
+  const bool may_write = writer_.can_change_pool_pages() && !may_be_on_wrong_disk();
+  if (entry.location.in_pool() && reader_.known_copies(entry.location) < (may_write ? 2 : 1)) {
     rare_path<"host: an unchanged page is written, since its pool copies may be gone">();
     return false;
   }
@@ -394,7 +394,8 @@ void Vm::note_resident(PageNo page, Need need) {
   dram_.erase(state_, entry.version);
   const Tier tier = entry.location.in_pool() ? Tier::pool : Tier::local;
   // A write fault does not show that the copy will be stale: KVM makes one for a read too.
-  const bool keeps_copy = state_.ranking->keeps_copy(state_.table.heat_or_none(page), need, tier);
+  const bool keeps_copy = may_be_on_wrong_disk() ||
+                          state_.ranking->keeps_copy(state_.table.heat_or_none(page), need, tier);
   if (keeps_copy || unwanted_copies_.size() == tuning::kMaxSwapCacheDropsPerVm) return;
   unwanted_copies_.push_back({state_.id(), page});
   if (drops_.size() == 0) drops_.spawn(drop_unwanted_copies());

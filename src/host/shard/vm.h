@@ -67,6 +67,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   bool accept_guest(GuestClaim noted) override { return claims_.accept(noted); }
   GuestClaim claim() const override { return claims_.claim(); }
   void note_guest_checks_versions() override { state_.guest_checks_versions = true; }
+  bool may_be_on_wrong_disk() const override { return index_writer_.may_be_wrong_disk(); }
   void note_resident(PageNo page, Need need) override;
   void note_evicting(PageNo page) override { index_writer_.set_in_guest(state_, page, false); }
   void note_detached() override;

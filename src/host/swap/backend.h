@@ -97,6 +97,10 @@ class SwapCache {
   // pager/page_versions.h). Until it detaches, no change to its pages waits for the pool.
   virtual void note_guest_checks_versions() = 0;
 
+  // Whether the host has recovered, and changed nothing since. The disk that it took for lost may
+  // then come back with every page. Once this is false, it stays so.
+  virtual bool may_be_on_wrong_disk() const { return false; }
+
   // Call it once the page is installed in the guest.
   virtual void note_resident(PageNo page, Need need) = 0;
   // Call it before the page's eviction starts.

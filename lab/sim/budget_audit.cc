@@ -27,8 +27,14 @@ uint64_t BudgetAudit::held_pages() const {
   return held;
 }
 
+uint64_t BudgetAudit::allowed_pages() const {
+  uint64_t pages = budget_pages();
+  for (const auto& [name, tenant] : host_.tenants) pages += tenant.allowed_excess();
+  return pages;
+}
+
 void BudgetAudit::check() {
-  ceiling_pages_ = std::max(ceiling_pages_, budget_pages());
+  ceiling_pages_ = std::max(ceiling_pages_, allowed_pages());
   const uint64_t most = std::min(ceiling_pages_, host_.options().memory_budget_bytes / kPageSize);
   if (held_pages() > most) {
     violation("over the memory budget: {} holds {} pages of {}", host_.name(), held_pages(), most);

@@ -22,11 +22,12 @@ class BudgetAudit {
   void check();
   void note_status(const pb::MemoryBudgetStatus& status);
   // It must be, once the cluster has healed.
-  bool is_within_budget() const { return held_pages() <= budget_pages(); }
+  bool is_within_budget() const { return held_pages() <= allowed_pages(); }
   uint64_t held_pages() const;
 
  private:
   uint64_t budget_pages() const;
+  uint64_t allowed_pages() const;  // More only while the host may be on the wrong disk.
 
   Host& host_;
   uint64_t ceiling_pages_ = 0;

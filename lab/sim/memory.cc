@@ -54,7 +54,9 @@ Result<> Memory::install(PageNo first, ByteView contents) {
     frame.present = frame.mapped = true;
     frame.is_protected = frame.is_idle = false;
     ++resident_;
-    if (held_pages() > binding_limit_) violation("over the resident limit of {}", binding_limit_);
+    if (held_pages() > std::max(binding_limit_, resident_limit_ + allowed_excess_))
+      violation("over the resident limit of {}", binding_limit_);
+    if (allowed_excess_ > 0) binding_limit_ = std::max(binding_limit_, held_pages());
   }
   const PageRange range = range_around(first);
   if (range.end() <= pages() && std::ranges::all_of(frames(range), &Frame::present) &&

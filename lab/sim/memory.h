@@ -58,6 +58,9 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   Task<> free(PageRange pages);
   // A lower limit binds from the moment that the guest first comes within it.
   void set_resident_limit(uint32_t pages);
+  // While its host may be on the wrong disk, it may go so far beyond that limit.
+  void allow_excess(uint32_t pages) { allowed_excess_ = pages; }
+  uint32_t allowed_excess() const { return allowed_excess_; }
   void set_unmaps(bool unmaps) { unmaps_ = unmaps; }
   void offer_accessed_bits() { has_accessed_bits_ = true; }  // Before a pager starts.
   uint64_t minor_faults() const { return minor_faults_; }
@@ -106,6 +109,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   bool hides_protected_pages_ = false;
   uint32_t resident_limit_;
   uint32_t binding_limit_ = resident_limit_;
+  uint32_t allowed_excess_ = 0;
   std::optional<uint32_t> noted_limit_;
   GuestClaim claim_;
   bool has_all_versions_ = false;

@@ -1,6 +1,7 @@
 #include "sim/tenant.h"
 
 #include "base/rare_path.h"
+#include "host/pager/tuning.h"
 #include "sim/violation.h"
 
 namespace tierswap::sim {
@@ -82,8 +83,16 @@ Task<> Tenant::page_guests(Front& front) {
       front.pager.emplace(front.daemon, front.space.memory_backend(), *memory, limits());
     }
     while (!memory->stopped() && !std::exchange(front.guest_exits, false)) {
+      const bool is_held = front.space.may_be_on_wrong_disk();
+      // The pager learns of a change only at its next poll.
+      if (is_held) memory->allow_excess(tuning::kMaxHeldExcessFrames + tuning::kHeldBatchPages);
       co_await front.daemon.sleep(100ms);
-      if (const auto page = unreadable_page(); page && front.space.is_destroyed(*page)) {
+      if (!is_held) memory->allow_excess(0);
+      const std::optional<PageNo> page = unreadable_page();
+      if (page && is_held) {
+        rare_path<"sim: an operator changes a VM, so that no guest waits for another disk">();
+        front.space.record_as_memory();
+      } else if (page && front.space.is_destroyed(*page)) {
         rare_path<"sim: an operator ends a guest that waits for a destroyed page">();
         break;
       }

@@ -44,6 +44,7 @@ class Tenant {
     return guest_ ? std::min<uint32_t>(behavior.resident_pages, model.pages.size()) : 0;
   }
   uint32_t held_pages() const { return guest_ ? guest_->memory()->held_pages() : 0; }
+  uint32_t allowed_excess() const { return guest_ ? guest_->memory()->allowed_excess() : 0; }
   uint32_t minimum_pages();
   // Its memory guest has swapped out to another disk, and rests. The VM then answers no read.
   bool awaits_other_disk() {

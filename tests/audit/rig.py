@@ -45,10 +45,10 @@ class Rig:
         threading.Thread(target=self._end_hopeless_guests, daemon=True).start()
 
     def _end_hopeless_guests(self):
-        """A guest waits for a damaged page until an operator ends it. That is judged as if its host had stopped it for that page."""
+        """A guest may wait for a damaged or lost page until an operator ends it. That is judged as if its host had stopped it for that page."""
         first_named = {}
         while not self.stopped.wait(1):
-            if not any(fault["do"] == "corrupt" for fault in self.faults):
+            if not any(fault["do"] in ("corrupt", "wipe", "rollback") for fault in self.faults):
                 continue
             named = re.findall(r"(\S+) waits for page (\d+), which does not read right", self.command("status").stdout)
             waits = [(vm, page, self.noted(vm, "born")[-1]["life"]) for vm, page in named]

@@ -244,20 +244,22 @@ class Verdict:
                     self.allowed["a guest stopped at a lost page"] += 1
                 else:
                     self.complain("P55", f"{who} ended with {guest['code']}: {said}")
-            shown = self.waits_for_damage(vm, guest["t"], ended, [loss for loss in losses if loss["pages"] < NEVER])
+            shown = self.waits_for_damage(vm, guest["t"], ended, losses)
             for start, end in itertools.pairwise([guest["t"], *guest["progress"], ended]):
                 if end - start > STALL_S and (t := self.conditions.needless_wait(vm.host, start, end, False, shown)) is not None:
                     self.complain("P54", f"{who} stood still from {start:.1f} to {end:.1f}, and had nothing to wait for from {t}")
 
-    def waits_for_damage(self, vm, start, end, damage):
-        """The seconds in which `status` showed that a guest waits for a damaged page. Each such page is charged to the bad blocks."""
+    def waits_for_damage(self, vm, start, end, losses):
+        """The seconds in which `status` showed that a guest waits for a lost or damaged page. The latter is charged to the bad blocks."""
         seconds = set()
         for sample in (sample for sample in self.events["status"] if start < sample["began"] and sample["t"] < end):
             for problem in sample["status"]["problems"]:
                 named = problem["code"] == "PAGE_UNREADABLE" and re.match(rf"{vm.name} waits for page (\d+)", problem["detail"])
                 if not named or self.conditions.failed_for(vm.host, sample["began"] - NOTICE_S, sample["t"]):
                     continue
-                if any(loss["t"] < sample["t"] for loss in damage):
+                if any(loss["t"] < sample["t"] and loss["pages"] == NEVER for loss in losses):  # Its disk may yet come back.
+                    seconds.add(int(sample["t"]))
+                elif any(loss["t"] < sample["t"] for loss in losses):
                     seconds.add(int(sample["t"]))
                     self.damaged[vm.host][vm.serial, start].add(range(int(named[1]), int(named[1]) + 1))
                 else:

@@ -114,6 +114,8 @@ class MemoryGuestTest(unittest.TestCase):
         self.cluster.restart("host/0")
         reader = threading.Thread(target=self.guest.read, args=[absent], daemon=True)
         reader.start()
+        wait_until(lambda: "PAGE_UNREADABLE" in str(self.cluster.status()["problems"]), self.cluster.logs)
+        self.cluster.add_vm("other")  # Until a change, the disk may come back.
         wait_until(lambda: self.guest.stopped, self.cluster.logs)
         self.assertIn(f"page {absent} of VM vm0 is lost", self.guest.stopped)
         time.sleep(0.2)

@@ -112,6 +112,9 @@ class PageVersions : public testing::Test, protected PagingHost {
     ASSERT_TRUE(world.run_until([&] { return host.serving(); }, 30s));
   }
 
+  bool awaits_other_disk() {
+    return backend().cache.may_be_on_wrong_disk() && pager_->status().has_unreadable_page();
+  }
   // An error ends a guest, so a twin with the same notes then goes on with the next page.
   Reads read_absent_pages() {
     Reads reads;
@@ -124,7 +127,10 @@ class PageVersions : public testing::Test, protected PagingHost {
       reading.spawn([](Memory& memory, PageNo wanted, auto& result) -> Task<> {
         result = co_await memory.access(wanted, {});
       }(*memory_, page, found));
-      EXPECT_TRUE(world.run_until([&] { return found || memory_->stopped(); }, 60s));
+      const auto has_ended = [&] { return found || memory_->stopped(); };
+      world.run_until([&] { return has_ended() || awaits_other_disk(); }, 60s);
+      if (awaits_other_disk()) backend().space.record_as_memory();  // Any change ends that.
+      EXPECT_TRUE(world.run_until(has_ended, 60s));
       if (found) {
         ++(found == contents_[page] ? reads.right : reads.wrong);
       } else if (const std::optional<Error>& error = memory_->stopped()) {

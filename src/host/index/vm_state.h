@@ -90,9 +90,11 @@ struct VmState {
   bool is_becoming_memory = false;  // By a change that may still be pending.
   Guest guest;
   Guest pending_guest;  // Like `guest`, with the pending changes. The open VM sets it up.
-  std::atomic<uint32_t> guest_mark = 0;  // That one's, for any thread.
-  bool is_disowned = false;              // Its pages have passed to a guest that does not exist.
-  bool guest_checks_versions = false;    // See SwapCache::note_guest_checks_versions().
+  // The accepted guest's, for any thread. Every record is sealed and opened with this alone, since
+  // `guest` lags by a commit.
+  std::atomic<uint32_t> guest_mark = 0;
+  bool is_disowned = false;            // Its pages have passed to a guest that does not exist.
+  bool guest_checks_versions = false;  // See SwapCache::note_guest_checks_versions().
 
   uint64_t local_pages = 0;
   uint64_t pool_pages = 0;

@@ -218,7 +218,7 @@ Task<> Cleaner::reread(MovedRecord& record, Sweep& sweep) {
   if (const auto cached = dram_.find(*vm, version)) {
     rare_path<"mover: a damaged record is rebuilt from DRAM">();
     record.bytes = sweep.rescued.keep(vm->cipher.seal(record.ref.page, version, loop_.random(),
-                                                      {Bytes(*cached)}, vm->guest.mark()));
+                                                      {Bytes(*cached)}, vm->guest_mark));
   } else {
     record.bytes = sweep.rescued.keep(again.value_or(""));
   }

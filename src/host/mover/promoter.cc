@@ -35,7 +35,7 @@ Task<> Promoter::promote(VmState& vm, PageNo page, PackedPage contents) {
   const SealedPage sealed{
       .page = page,
       .version = entry.version,
-      .record = vm.cipher.seal(page, entry.version, loop_.random(), contents, vm.guest.mark())};
+      .record = vm.cipher.seal(page, entry.version, loop_.random(), contents, vm.guest_mark)};
   if (!co_await writer_.store(vm, {&sealed, 1}, loop_.now() + tuning::kPromotionTimeout, wanted)) {
     rare_path<"mover: a promotion is given up">();
     co_return;

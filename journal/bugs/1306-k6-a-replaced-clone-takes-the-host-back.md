@@ -20,7 +20,7 @@ Clones that share their hardware ids too, or show none, are told apart by [their
 
 ## Test
 
-`ReplacedClone` in `lab/sim/run/live_rival_test.cc`. Two cases fail without the first rule, and `IsRefusedWhileItsSuccessorIsDown` without the second. `IsRefusedThoughNotEvenItsHardwareDiffers` fails without the list, and `CloneOfTheLastBoot` is expected to fail. `Hardware` has what goes into the id, and `clone_test` plays the case on real processes.
+`ReplacedClone` in `lab/sim/run/live_rival_test.cc`. Two cases fail without the first rule, and `IsRefusedWhileItsSuccessorIsDown` without the second. `IsRefusedThoughNotEvenItsHardwareDiffers` fails without the list. `Hardware` has what goes into the id, and `clone_test` plays the case on real processes.
 
 ## Cost
 
@@ -32,10 +32,14 @@ On paper: an order whenever the ledger has a later incarnation than the disk. Ev
 
 It was also a wrong guess that no id of the daemon's own making could help, since an image copies it. An image copies only the ids that were made before it.
 
-## Why the rest stays
+## The rest: an order
 
-What is left is not a replaced machine, but a new one. It is a copy of the machine that has the host, made in the boot in which that last ran it or later, and its drive is empty or old. Its files are just those that the original would have after a power cut that cost it its drive. A copy from before the original's first start, and a machine that cannot keep a list, look like one whose system was installed again. If the hardware ids agree too, and the original is silent, then a rule that refuses the copy makes a lost drive need an order. That is a single fault, and the fault model allows orders only for rare combinations.
+What was left is not a replaced machine, but a new one: a copy of the host's machine from its last boot, with an empty or old drive. Its files are just those that the original would have after a power cut that cost it its drive. Two releases kept that hole, since the only fix makes a lost drive need an order. A right answer comes first, so 0.5.0 pays that price where it must.
 
-## Left to try
+An old or empty disk in another boot now needs `--take-over` unless the hardware vouches for the machine. It does so only if `/proc/cpuinfo` shows an x86 without a hypervisor, and its id has something in common with the last run's. A hypervisor that hides itself and copies the ids passes.
 
-Nothing, short of an order for every new drive. None of the fault model's exceptions covers this, since the silent original has the evidence. Giving each clone a host name or machine id of its own rules it out.
+A standalone host is exempt, since its clone has its own etcd. It is known as `setup` knows it, by having no pool and its one etcd at `127.0.0.1:7420`. A new setting would have missed the hosts of 0.4.0, and any loopback address would have exempted every local cluster.
+
+`VirtualClone` and `StandaloneHost` in `lab/sim/run/two_machines_test.cc`, `CloneOfTheLastBoot` and `virtual_clone_test` show it.
+
+**Cost.** A virtual host, or one that is not x86, needs one order when it reboots onto a new or old drive. It needs no new key, and nothing changes within one boot.

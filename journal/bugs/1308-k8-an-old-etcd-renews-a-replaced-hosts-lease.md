@@ -24,7 +24,7 @@ That is a fix in part. etcd's disks may date from those last 10 s before the mac
 
 ## Test
 
-`MoveThatEtcdForgets` in `lab/sim/run/live_rival_test.cc`. All six cases of `TheSuccessorHasTimeToSpeakUp` fail without the first fix, and `AMachineThatMissesItsOwnRecordNeedsAnOrder` without the second. `TheReplacedMachineWaitsWhileItsSuccessorIsCutOff` and `SoDoesOneThatWasIdleAndHasRestarted` are expected to fail: no key is revoked in them. `move_test.HostWithoutAPool` plays the move with a revocation.
+`MoveThatEtcdForgets` in `lab/sim/run/live_rival_test.cc`. All six cases of `TheSuccessorHasTimeToSpeakUp` fail without the first fix, and `AMachineThatMissesItsOwnRecordNeedsAnOrder` without the second. `TheReplacedMachineWaitsWhileItsSuccessorIsCutOff` and `SoDoesOneThatWasIdleAndHasRestarted` needed the order below: no key is revoked in them. `move_test.HostWithoutAPool` plays the move with a revocation.
 
 ## Cost
 
@@ -34,12 +34,17 @@ After a cold start of etcd, the swap disks of a host without a pool wait 5 s lon
 
 On paper: an order after each cold start would close the rest. But a single machine that runs etcd and a host would then need one at every reboot.
 
-## Why the rest cannot be fixed
+## The rest: an order after each cold start
 
-The former key still works in three cases. An external etcd has one key for all nodes. A clone with a current disk passes for a reboot, so nobody orders that move. And a release before 0.4.0 has not recorded its key, so nothing checks that a move from it has followed the runbook.
+The former key still works after a move to a clone with a current disk, which nobody orders, and after a move from a release before 0.4.0. To the old daemon, a cold start of etcd on disks from just before that move looks exactly like a plain one. Spin finds the stale page with `RECENT_COPY=1`.
 
-Take two histories then. In one, the machine with etcd is down for a minute and makes a cold start, which is one ordinary fault (`AHostThatNeverMovedNeedsNoOrder`). In the other, the host is cut off and moved in that minute, and etcd starts on its disks from the minute's beginning. The old daemon's memory, its disk and all of etcd are then the same in both, and the successor is out of reach. Its guests must carry on in the first, so it serves in the second. Spin finds that stale page with `RECENT_COPY=1`. A pool gives it somebody else to ask.
+So since 0.5.0 a host without a pool waits for `trust-disk` in any new era, running or starting, unless it has kept its lease (`ORDER_AFTER_A_COLD_START`). The objection above holds only for a standalone host, which is [exempt](1306-k6-a-replaced-clone-takes-the-host-back.md#the-rest-an-order). So is a host whose disk is current and has no swap disk, since paged guests check their own pages. An old or empty disk is not: it could not know, and its start would hide the new era from the right one.
 
-## Left to try
+The two expected failures now pass, and Spin finds no stale page. [N2462](2462-n2462-a-successor-waits-after-an-old-etcd.md) has become the rule.
 
-Nothing, short of an order after every cold start. None of the fault model's exceptions covers this by itself: the successor's disk still records the move, so it is not the second. Wiping the former disk ends the risk, and the runbook says so.
+**Cost.** One order for each such host after a general power cut, or when all of etcd reboots and is away for over 30 s, or reboots while the daemon restarts.
+
+## What is left
+
+- **An external etcd** begins no era, and knows no revocation. If it is restored unannounced to between the former machine's last contact and the move, that machine serves again (`SilentRestore.NorThatOfAHostWithoutAPool`, expected to fail). `--take-over` states that risk, but a clone's move has no order. The same fix would need an order at each restart of the daemon. Left to try: refusing swap disks on such a host. A host with a pool [is safe](3751-g14-a-retired-witness-revives-a-replaced-host.md).
+- By reading: a replaced machine without swap disks starts without an order. If it then changes something, it can make its forgotten successor's disk look old.

@@ -16,4 +16,4 @@ The daemon sees that etcd has gone back, and its lease has lapsed. It may have h
 
 ## Test
 
-`MoveThatEtcdForgets.TheSuccessorNeedsNoOrderAfterALongOutage` is expected to fail.
+Since 0.5.0 that wait follows every cold start, and is a stated cost. `MoveThatEtcdForgets.TheSuccessorHasTimeToSpeakUp` demands it, and then the way out.

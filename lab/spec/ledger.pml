@@ -127,6 +127,9 @@
 #define ORDER_BESIDE_A_LOST_MAJORITY 46
 #define ORDER_FOR_A_FORGOTTEN_SET 47
 #define BEQUEST_SHOWS_A_LATER_FENCE 48
+#define ORDER_AFTER_A_COLD_START 49
+#define LAPSED_LEASE_NEEDS_THE_POOL 50
+#define START_KEEPS_ITS_EPOCH 51
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -238,21 +241,25 @@ hidden byte i; hidden byte is_old; hidden byte kept; hidden byte is_kept_later;
 #define CATALOG_ON_THREE (COUNTED(me.set, me.has_catalog) >= THREE && \
   (!IN_DOUBT || COUNTED(me.proposed, me.has_catalog) >= THREE))
 #define OWNS_ROOT (OBEYS(ROOT_REFUSES_EARLIER_EPOCHS, root_epoch <= me.epoch) && \
-  OBEYS(ROLL_CALL_IN_A_NEW_ERA, me.era == era))
+  OBEYS(ROLL_CALL_IN_A_NEW_ERA, me.era == era) && \
+  OBEYS(LAPSED_LEASE_NEEDS_THE_POOL, ERA != 3 || NODES == 0 || me.phase != serving || me.has_lease))
 #define ACCEPTS(n) (n < NODES && !(left & ONE(n)) && \
   OBEYS(WITNESS_REFUSES_EARLIER_EPOCHS, fences[n % (NODES + 1)] <= me.epoch))
 #define ACCEPTING (ACCEPTS(0) | ACCEPTS(1) << 1 | ACCEPTS(2) << 2 | ACCEPTS(3) << 3 | ACCEPTS(4) << 4)
 #define ENDS_ROLL_CALL(set) (COUNTED(set, ACCEPTING & ~(me.boots ^ rebooted)) >= \
-  (IS_POOL_OF_TWO(set) -> 1 : NEEDED(set)))
+  (IS_POOL_OF_TWO(set) && ERA == 2 -> 1 : NEEDED(set)))
 #if DRAINS
 #define HEIR_OF(n) (ACCEPTS(n) && handed[n % NODES].number < FIRST(me.epoch + 1) -> handed_by[n % NODES] : 0)
 #define BEQUEATHED ((HEIR_OF(0) | HEIR_OF(1) | HEIR_OF(2) | HEIR_OF(3) | HEIR_OF(4)) & ~had_later_fence)
 #else
 #define BEQUEATHED 0
 #endif
-/* Without a pool, each run numbers its empty set anew, and its disk notes that. */
-#define MISSES_ITS_SET (NODES == 0 && HAS(ORDER_FOR_A_FORGOTTEN_SET) && \
-  disk.head.number >= FIRST(1 + RECENT_COPY))
+#define HEARS_EVERY_NODE (NODES > 0 && (ACCEPTING | left) == ALL && \
+  SIZE(me.set.nodes & (left & ~BEQUEATHED | (me.set.disks ^ emptied))) < 2)
+/* Without a pool, each run numbers its empty set anew, and its disk notes that. Only the order after
+ * each cold start meets a recent copy. It is left out otherwise, since it would hide the first rule. */
+#define MAY_BE_REPLACED (NODES == 0 && ((RECENT_COPY && HAS(ORDER_AFTER_A_COLD_START)) || \
+  (HAS(ORDER_FOR_A_FORGOTTEN_SET) && disk.head.number >= FIRST(1 + RECENT_COPY))))
 /* The last daemon needs no record, since nobody would read it. */
 #define IS_LAST (me.epoch > STARTS && !(RIVALS && ERA) && ERA != 4)
 #define AWAITS_ANNOUNCEMENT (ERA == 4 && has_gone_back && !era)
@@ -481,7 +488,7 @@ inline judge(is_cut_short) {
     (disk.head.change < me.top.change || (disk.is_recovered && HAS(RETURNING_RECOVERED_DISK_IS_OLD)));
   if
   :: ((ERA == 1 || ERA == 4) && IS_NEW_ERA && HAS(ORDER_AFTER_A_RESTORE)) ||
-     (IS_NEW_ERA && MISSES_ITS_SET) ||
+     (IS_NEW_ERA && MAY_BE_REPLACED) ||
      ((ERA == 3 || IS_NEW_ERA) && is_old && UNSURE >= 2 && HAS(ORDER_FOR_AN_UNSURE_PAIR)) ||
      ((ERA == 3 || IS_NEW_ERA) && !is_old && LOST_HEADS >= 2 && HAS(ORDER_AFTER_A_LOST_PAIR)) ||
      (!is_old && HAS_LOST_A_MAJORITY && HAS(ORDER_AFTER_A_LOST_MAJORITY)) ||
@@ -584,6 +591,7 @@ end:
   STEP(me.phase == serving && OWNS_ROOT && !IS_LAST, write_root(); acknowledge())
   STEP(me.is_unanswered && !HAS(REFUSAL_BEFORE_COMMIT), dead = dead | ONE(disk.version); me.is_unanswered = 0)
   STEP(me.phase == serving && (OWNS_ROOT || IS_MAJORITY(ACCEPTING & ~(me.boots ^ rebooted))), me.has_lease = 1)
+  STEP(me.phase == serving && ERA == 3 && root_epoch <= me.epoch && HEARS_EVERY_NODE, me.has_lease = 1)
   STEP(me.phase == serving && !HAS(LEASE_NAMES_THE_BOOT) && ACCEPTING == ALL && emptied == 0, me.has_lease = 1)
   STEP(me.phase == serving && (me.has_lease || MEMORY_GUEST) && OBEYS(READ_AFTER_RECORD, !me.is_unanswered),
        read_page())
@@ -601,12 +609,11 @@ end:
   STEP(MAY_PROPOSE, propose(ALL & ~left & ~(NODES > 4 && left == 0)))
   /* Unless the announcement is late, the other rules must hold without this one. */
   STEP(IS_RECORDING && me.era != era && OBEYS(START_STAYS_IN_ITS_ERA, ERA != 4 || me.phase == serving) &&
-       ((ENDS_ROLL_CALL(me.set) && (!IN_DOUBT || ENDS_ROLL_CALL(me.proposed))) ||
-       (NODES > 0 && (ACCEPTING | left) == ALL && SIZE(me.set.nodes & (left & ~BEQUEATHED | (me.set.disks ^ emptied))) < 2)),
+       ((ENDS_ROLL_CALL(me.set) && (!IN_DOUBT || ENDS_ROLL_CALL(me.proposed))) || HEARS_EVERY_NODE),
        me.era = era)
   STEP(me.phase == serving && !HAS(ROLL_CALL_NAMES_THE_BOOT) &&
        SIZE(me.set.nodes & ACCEPTING & ~emptied) >= QUORUM(me.set), me.era = era)
-  STEP(me.phase == serving && NODES == 0 && ERA == 2 && (me.has_lease || !MISSES_ITS_SET), me.era = era)
+  STEP(me.phase == serving && NODES == 0 && ERA == 2 && (me.has_lease || !MAY_BE_REPLACED), me.era = era)
   STEP(me.phase == serving && TRY == NO_ROLL_CALL_UNDER_A_LEASE && me.has_lease, me.era = era)
   STEP(me.phase == serving && RESTARTS, restart())
 
@@ -622,6 +629,7 @@ end:
   STEP(MAY_JUDGE && MAY_START, judge(true))
 #endif
   STEP(me.phase == publishing && OWNS_ROOT && !AWAITS_ANNOUNCEMENT &&
+       OBEYS(START_KEEPS_ITS_EPOCH, root_epoch >= me.epoch) &&
        OBEYS(CATALOG_BEFORE_SERVING, NODES == 0 || SIZE(me.has_catalog) >= 2),
        write_root(); me.phase = serving)
   od

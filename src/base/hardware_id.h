@@ -24,4 +24,11 @@ constexpr bool are_different(HardwareId one, HardwareId other) {
          (only_one > kBoardMask && only_other > kBoardMask);
 }
 
+// Whether a machine in a new boot may be a clone of the one that had `last`, although nothing
+// differs. See looks_like_its_clones() in daemon/hardware.h.
+constexpr bool may_be_clone_of(HardwareId last, HardwareId own, bool looks_like_its_clones) {
+  const bool have_nothing_in_common = (std::to_underlying(last) & std::to_underlying(own)) == 0;
+  return looks_like_its_clones || (own != HardwareId::unknown && have_nothing_in_common);
+}
+
 }  // namespace tierswap

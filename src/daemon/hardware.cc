@@ -41,4 +41,15 @@ HardwareId read_hardware_id(const std::filesystem::path& sysfs) {
   return HardwareId{id};
 }
 
+// Only x86 has that line.
+bool looks_like_its_clones(const std::filesystem::path& sysfs,
+                           const std::filesystem::path& cpuinfo) {
+  if (read_hardware_id(sysfs) == HardwareId::unknown) return true;
+  std::ifstream processors(cpuinfo);
+  for (std::string line; std::getline(processors, line);) {
+    if (line.starts_with("flags")) return (line + " ").contains(" hypervisor ");
+  }
+  return true;
+}
+
 }  // namespace tierswap

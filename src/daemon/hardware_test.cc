@@ -31,6 +31,19 @@ TEST_F(Hardware, IsUnknownWithoutABoardOrACard) {
   EXPECT_EQ(id(), HardwareId::unknown);
 }
 
+TEST_F(Hardware, VouchesOnlyForAPhysicalMachineWithAnId) {
+  const auto vouches_with = [this](const std::string& cpuinfo) {
+    put("cpuinfo", "processor\t: 0\n" + cpuinfo);
+    return !looks_like_its_clones(sysfs / "", sysfs / "class/cpuinfo");
+  };
+  EXPECT_FALSE(vouches_with("flags\t\t: fpu vmx"));
+  put("dmi/id/product_uuid", "one");
+  EXPECT_TRUE(vouches_with("flags\t\t: fpu vmx"));
+  EXPECT_FALSE(vouches_with("flags\t\t: fpu hypervisor vmx"));
+  EXPECT_FALSE(vouches_with("flags\t\t: fpu hypervisor"));
+  EXPECT_FALSE(vouches_with("Features\t: fp asimd"));
+}
+
 TEST_F(Hardware, DiffersWithEither) {
   std::set<HardwareId> ids = {HardwareId::unknown};
   for (const char* board : {"", "one", "another"}) {

@@ -692,6 +692,19 @@ TEST_F(OldDiskBesideALaterVm, NeedsNoneOnceARebootHasEndedItsGuests) {
   expect_every_pool_page_and_some_local_ones();
 }
 
+TEST_F(OldDiskBesideALaterVm, NeedsOneThoughEtcdHasGoneBackToBeforeTheLastReboot) {
+  const Etcd::Keys backup = world.etcd.keys;
+  ++host.kernel_boots;
+  start_on(host.computer().disk.durable());
+  ASSERT_TRUE(world.run_until([this] { return host.serving(); }, 60s));
+  copy_disk();
+  host.kill();
+  world.etcd.keys = backup;
+  world.etcd.begin_era(EraCause::cold_start);
+  EXPECT_TRUE(asks_for_an_order());
+  EXPECT_TRUE(host.waiting_for().contains("cannot index")) << host.waiting_for();
+}
+
 TEST_F(OldDiskBesideALaterVm, NorIfThePoolsLastSegmentsDisplaceItsPages) {
   for (PageNo page = 0; page < kPages; ++page) write(page);
   cluster.order_vm(host, 1000, Activity::rest, "last");

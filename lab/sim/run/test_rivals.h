@@ -44,6 +44,8 @@ class Rival {
     options_.host_machine.earlier_boots = std::move(earlier);
   }
   void set_hardware(uint64_t id) { options_.hardware = HardwareId{id}; }
+  void make_virtual() { options_.looks_like_its_clones = true; }
+  void make_standalone() { options_.is_standalone = true; }
   void start(bool takes_over = false) {
     kill();
     computer.boot();

@@ -32,8 +32,8 @@ const Command kDaemons([](CLI::App& program) {
   host.add_flag(
       "--take-over", *take_over,
       "Move the host to this machine. Its local pages that this disk lacks are given up. "
-      "Without a pool, the other machine can serve old pages if etcd goes back while this one is "
-      "down or cut off, unless its disk is wiped");
+      "With an external etcd and no pool, the other machine can serve old pages if etcd goes back "
+      "while this one is down or cut off, unless its disk is wiped");
   host.add_flag("--replace", *replaces,
                 "Take the place of the running daemon, which serves until this one is ready to");
   host.add_flag("--detach", *detaches, "Return once the daemon serves, and leave it running");

@@ -44,6 +44,9 @@ class Index final : public Journaled {
   // The VMs whose removal began last, oldest first.
   const std::vector<VmId>& removed_vms() const { return removed_vms_; }
   Vms& vms() { return vms_; }
+  bool has_swap_disks() const {
+    return std::ranges::any_of(vms_, [](const auto& it) { return it.second.is_swap_disk(); });
+  }
   VmState* find(VmId id);
   SegmentTable& segments() { return segments_; }
 

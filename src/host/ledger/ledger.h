@@ -133,7 +133,7 @@ class Ledger {
   bool has_successor(const StoredRoot& stored) const;
   bool has_gone_back(const StoredRoot& stored) const;
   bool owes_roll_call(const StoredRoot& stored) const;
-  bool has_heard_pool(const pb::Era& era);
+  bool has_heard_pool(const StoredRoot& stored);
   pb::LedgerRoot make_root(const pb::LedgerRoot& former);
   void name_bystanders(pb::LedgerRoot& root, const pb::LedgerRoot& former) const;
   Task<> save_sets();

@@ -16,6 +16,8 @@ struct LedgerOwner {
   HostMachine machine;
   bool has_pool = true;  // If so, an empty list of pool members proves nothing.
   HardwareId hardware = HardwareId::unknown;
+  bool looks_like_its_clones = false;
+  bool is_standalone = false;  // Its etcd is its machine's alone, so it can have no rival.
 };
 
 // One reading of etcd.

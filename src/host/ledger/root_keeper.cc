@@ -77,7 +77,9 @@ Task<Result<>> Ledger::update_root() {
   }
   StoredRoot stored = *root_;
   // START_STAYS_IN_ITS_ERA: a roll call cannot show that the disk is current.
-  if (heard_era_ && heard_era_ != stored.era.id() && index_.start_state().is_starting())
+  // START_KEEPS_ITS_EPOCH: nor has the former machine's lease ended if etcd went back meanwhile.
+  if (heard_era_ && index_.start_state().is_starting() &&
+      (heard_era_ != stored.era.id() || Epoch{stored.root.epoch()} < epoch()))
     co_return fail(Code::unreachable);
   // A backup may be of a history that was abandoned, so the next start must judge this disk.
   if (has_successor(stored) || is_from_lost_future({.is_root = true}, stored.root.head())) {
@@ -86,14 +88,15 @@ Task<Result<>> Ledger::update_root() {
                    !is_restored_since(stored.record.roll_call(), stored.era));
     co_return fail(Code::fenced);
   }
-  if (owes_roll_call(stored) && !has_heard_pool(stored.era)) co_return fail(Code::unreachable);
+  if (owes_roll_call(stored) && !has_heard_pool(stored)) co_return fail(Code::unreachable);
   // Without a pool, only a successor's own daemon can show that etcd has forgotten it. So each
   // writes its root, which stops the earlier one, and goes on only if that has stood for a while.
   // No successor has served while the lease is held.
   const bool may_have_rival =
       roll_call_ && is_without_pool() && !roll_call_->has_order && !lease_.is_held();
-  // ORDER_FOR_A_FORGOTTEN_SET: the successor may be down or cut off.
-  const bool needs_order = may_have_rival && has_gone_back(stored);
+  // ORDER_FOR_A_FORGOTTEN_SET and ORDER_AFTER_A_COLD_START: the successor may be down or cut off.
+  const bool needs_order = may_have_rival && (has_gone_back(stored) ||
+                                              (!owner_.is_standalone && index_.has_swap_disks()));
   const bool awaits_rival =
       needs_order || (may_have_rival && asked_at < roll_call_->began + tuning::kRivalAnswerTime);
   if (!awaits_rival) roll_call_.reset();
@@ -170,11 +173,23 @@ bool Ledger::has_gone_back(const StoredRoot& stored) const {
 
 bool Ledger::owes_roll_call(const StoredRoot& stored) const {
   if (heard_era_ == stored.era.id()) return false;
-  return !is_of_era(stored.record.roll_call(), stored.era) || has_gone_back(stored);
+  // LAPSED_LEASE_NEEDS_THE_POOL: an external etcd may have forgotten a successor without a sign.
+  const bool may_be_replaced = machine_.etcd.is_external && !is_without_pool() &&
+                               !lease_.is_held() && index_.has_swap_disks();
+  return !is_of_era(stored.record.roll_call(), stored.era) || has_gone_back(stored) ||
+         may_be_replaced;
 }
 
 // etcd may have forgotten a successor. That has fenced two nodes, and left this daemon no majority.
-bool Ledger::has_heard_pool(const pb::Era& era) {
+// One witness of a pool of two may have been retired instead of fenced. Such a move has revoked
+// this daemon's key, which an external etcd does not know. And a restore can afford to wait for
+// both.
+bool Ledger::has_heard_pool(const StoredRoot& stored) {
+  const pb::Era& era = stored.era;
+  const Quorum enough =
+      machine_.etcd.is_external || is_restored_since(stored.record.roll_call(), era)
+          ? Quorum::majority
+          : Quorum::roll_call;
   if (!roll_call_ || roll_call_->era != era.id()) {
     roll_call_ = {.era = era.id(), .began = loop_.boot_time()};
     wanted_.asked_at = roll_call_->began;
@@ -184,7 +199,7 @@ bool Ledger::has_heard_pool(const pb::Era& era) {
   RollCall& call = *roll_call_;
   const std::vector<PoolNodeId> unheard = witnesses_.unheard_since(call.began);
   const bool needed_order = std::exchange(call.needs_order, false);
-  if (call.has_order || witnesses_.marks_of(Quorum::roll_call).asked_at >= call.began) return true;
+  if (call.has_order || witnesses_.marks_of(enough).asked_at >= call.began) return true;
   if (is_without_pool()) {
     if (era.is_new_cluster() || index_.start_state().confirmed_after() == era.restore())
       return true;

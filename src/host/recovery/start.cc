@@ -35,13 +35,17 @@ constexpr auto kRanElsewhere =
 constexpr auto kMoveWithoutPool =
     ". If the host has no pool, only etcd knows of the move, so revoke the other machine's key "
     "first, or wipe its disk if etcd is external: it could serve old pages if etcd ever goes back";
+constexpr auto kMayBeAClone =
+    "this disk is old or empty, and the host last ran in another boot. This machine is virtual, or "
+    "shows no hardware id of that boot, so it may be a clone of one that still has the host's "
+    "pages. Nothing was changed elsewhere. If this is the wrong drive, mount the right one. If "
+    "this is a clone, disable this service. Otherwise start this daemon once with --take-over, "
+    "which gives up every page that is not in the pool";
 constexpr auto kSharesKey =
-    "{0} has no pool, and the machine that it last ran on has this same key, so that one could "
-    "serve "
-    "old pages if etcd's disks ever go back. Nothing was changed elsewhere. Run `tierswap keys "
-    "revoke {0} --force`, copy the new key and certificate to this machine alone, and start it "
-    "with "
-    "--take-over again";
+    "the machine that {0} last ran on has this same key, and there is no pool, or a pool node that "
+    "it knew has been removed. So that machine could serve old pages if etcd's disks ever go back. "
+    "Nothing was changed elsewhere. Run `tierswap keys revoke {0} --force`, copy the new key and "
+    "certificate to this machine alone, and start it with --take-over again";
 
 struct Offer {
   std::string what;
@@ -72,8 +76,8 @@ Offer offer_at(const Verdict& verdict, const Evidence::Disk& disk) {
           "config instead. Otherwise nothing is lost."};
     case Obstacle::forgotten_set:
       return {
-          "an operator: it has no pool, and etcd has gone back, so it may have forgotten that this "
-          "disk is out of date",
+          "an operator: it has no pool, and if etcd has gone back in a reboot or a restore, it may "
+          "have forgotten that the host has run on another machine or disk since",
           pb::TRUST_DISK, kCostOfTrust};
     case Obstacle::lost_witnesses:
       return {
@@ -241,6 +245,8 @@ Task<Result<StartPlan>> Start::run() {
 Result<Evidence> Start::gather() {
   Evidence evidence{.machine = owner_.machine,
                     .hardware = owner_.hardware,
+                    .looks_like_its_clones = owner_.looks_like_its_clones,
+                    .is_standalone = owner_.is_standalone,
                     .key = machine_.signer.key(),
                     .has_pool = owner_.has_pool,
                     .has_external_etcd = machine_.etcd.is_external};
@@ -279,6 +285,7 @@ Result<Evidence> Start::gather() {
       .state = index_.start_state(),
       .witness_set = decode(index_.witness_sets().current().number()),
       .has_vms = !index_.vms().empty(),
+      .has_swap_disks = index_.has_swap_disks(),
       .has_drops = index_.drops().committed() > index_.drops().settled(),
       .marker = missed_change_ > marker.value_or(CommitCounter{}) ? missed_change_ : marker,
       .is_own_marker = journal_.has_own_marker()};
@@ -289,10 +296,11 @@ Result<Evidence> Start::gather() {
 // An order ends only the wait that it was offered for.
 Task<> Start::wait_at(const Verdict& verdict, const Evidence& evidence) {
   const bool is_blank = evidence.disk.counter == CommitCounter{};
-  if (verdict.obstacle == Obstacle::other_machine) {
+  if (verdict.obstacle == Obstacle::other_machine || verdict.obstacle == Obstacle::maybe_a_clone) {
     // The advice would be wrong for a retired host, which its RetirementWatch is about to stop.
     const Result<Roster> roster = co_await Registry(machine_.etcd).roster();
     if (roster && roster->retired.contains(host_name(owner_.id))) co_return;
+    if (verdict.obstacle == Obstacle::maybe_a_clone) co_await machine_.loop.halt(kMayBeAClone);
     const bool was_replaced = !is_blank && verdict.action != Action::reboot;
     co_await machine_.loop.halt(std::string(was_replaced ? kWasReplaced : kRanElsewhere) +
                                 kMoveWithoutPool);
@@ -375,7 +383,7 @@ Task<bool> Start::inherit(const Evidence& evidence, StartPlan& plan) {
   heir.is_newest = plan.verdict.doubt == Doubt::none;
   if (plan.verdict.action != Action::recover) co_return true;
 
-  heir.has_living_guests = !plan.verdict.follows_other_boot;
+  heir.has_living_guests = plan.verdict.has_living_guests;
   for (const auto& [node, sealed] : survey_.manifests()) {
     auto manifest = open_manifest(owner_.secret, owner_.id, sealed);
     if (!manifest || decode(sealed.number()) <= heir.manifest_number) continue;

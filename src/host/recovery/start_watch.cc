@@ -28,7 +28,7 @@ Task<> StartWatch::watch(uint64_t era, Epoch epoch, Promise<bool> outcome) {
     co_await timer.wait_for(tuning::kStartWatchInterval);
     Result<StoredRoot> stored = co_await read_root(machine_, owner_);
     if (!stored) continue;
-    if (stored->era.id() != era) break;
+    if (stored->era.id() != era || Epoch{stored->root.epoch()} < epoch) break;
     if (calls_for_rival(stored->root, epoch, owner_.machine))
       co_await claim_root(machine_, owner_, std::move(*stored));
   }

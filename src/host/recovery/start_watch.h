@@ -15,7 +15,7 @@ class StartWatch {
   StartWatch(Machine machine, const LedgerOwner& owner) : machine_(machine), owner_(owner) {}
 
   // Returns true as `work` ends, with nothing else run in between. Or cancels it soon after etcd
-  // shows another era.
+  // shows another era, or has forgotten the epoch and so may renew a former machine's lease.
   Task<bool> run_within(uint64_t era, Epoch epoch, Task<> work);
 
  private:

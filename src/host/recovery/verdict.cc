@@ -194,33 +194,61 @@ bool is_foreign_boot(const HostMachine& own, const pb::LedgerRoot& root, BootId 
           std::any_of(listed, own.earlier_boots.end(), was_outlasted));
 }
 
+struct Place {
+  MachineId machine;
+  HardwareId hardware;
+  BootId boot;
+};
+
 // A start that has taken an epoch may serve at any moment, so it counts as the host's last place.
 // But one in a backup has ended with its era, unless it had fenced the pool by then.
-// No boot recurs, so one that came between two starts in this boot was a clone's.
-// Other hardware or a foreign boot may be a repaired machine's, which gives nothing up if its disk
-// is current.
-bool ran_elsewhere(const Evidence& evidence, const pb::LedgerRoot& root, const Findings& found,
-                   bool is_disk_current) {
-  const HostMachine& own = evidence.machine;
+Place last_place(const Evidence& evidence, const pb::LedgerRoot& root, const Findings& found) {
   const pb::LedgerHead& top = found.top;
   const bool has_ended = evidence.etcd && root.issued_in() != evidence.etcd->era.restore() &&
                          found.is_known_to_pool && found.fence < Epoch{root.epoch()};
   const bool is_root_later =
       (incarnation_of(Epoch{root.epoch()}) > top.counter().incarnation() && !has_ended) ||
       top.counter().machine() == 0;
-  const MachineId last{is_root_later ? root.machine() : top.counter().machine()};
-  const HardwareId hardware{is_root_later ? root.hardware() : top.hardware()};
-  const BootId boot{is_root_later ? root.boot() : top.boot()};
+  if (is_root_later)
+    return {MachineId{root.machine()}, HardwareId{root.hardware()}, BootId{root.boot()}};
+  return {MachineId{top.counter().machine()}, HardwareId{top.hardware()}, BootId{top.boot()}};
+}
+
+// No boot recurs, so one that came between two starts in this boot was a clone's.
+// Other hardware or a foreign boot may be a repaired machine's, which gives nothing up if its disk
+// is current.
+bool ran_elsewhere(const Evidence& evidence, const pb::LedgerRoot& root, const Findings& found,
+                   bool is_disk_current) {
+  const HostMachine& own = evidence.machine;
+  const auto [last, hardware, boot] = last_place(evidence, root, found);
+  // No other machine reaches its etcd, so this is the same one, whatever it is called now.
+  if (evidence.is_standalone && boot != own.boot) return false;
   const bool was_on_a_clone = boot != own.boot && (are_different(hardware, evidence.hardware) ||
                                                    is_foreign_boot(own, root, boot));
   return (last != own.id && last != MachineId::unknown) || is_former_boot(root, own.boot) ||
          (was_on_a_clone && !is_disk_current);
 }
 
-// Without a pool, only etcd records a move, and its disks may go back. A revocation outlasts that,
-// but an external etcd knows nothing of it.
+// A clone with an old or empty disk has just the files that the original would have after losing
+// its drive in a reboot. Only hardware that cannot be copied tells the two apart.
+bool may_be_a_clone(const Evidence& evidence, const pb::LedgerRoot& root, const Findings& found) {
+  const Place last = last_place(evidence, root, found);
+  return !evidence.is_standalone && last.boot != BootId::unknown &&
+         last.boot != evidence.machine.boot &&
+         may_be_clone_of(last.hardware, evidence.hardware, evidence.looks_like_its_clones);
+}
+
+// A witness that has left cannot be fenced, and may still answer the former machine.
+bool can_pool_fence(const Evidence& evidence, const Findings& found) {
+  const bool may_miss_a_witness =
+      found.is_root_current ? found.left > found.bequeathed : !evidence.left.empty();
+  return (evidence.has_pool || found.is_known_to_pool) && !may_miss_a_witness;
+}
+
+// Otherwise only etcd records a move, and its disks may go back. A revocation outlasts that, but an
+// external etcd knows nothing of it.
 bool must_revoke_key(const Evidence& evidence, const pb::LedgerRoot& root, const Findings& found) {
-  return !evidence.has_pool && !found.is_known_to_pool && !evidence.has_external_etcd &&
+  return !can_pool_fence(evidence, found) && !evidence.has_external_etcd &&
          evidence.key != KeyId::unknown && evidence.key == KeyId{root.key()} &&
          ran_elsewhere(evidence, root, found, /*is_disk_current=*/false);
 }
@@ -370,6 +398,13 @@ bool awaits_every_node(const Facts& it) {
   return it.evidence.has_external_etcd && !it.is_new_host && !it.found.silent_members.empty();
 }
 
+// ORDER_AFTER_A_COLD_START: without a pool, nobody can say whether etcd's disks are from before a
+// move. A restore has orders of its own. An old disk may not know of the host's swap disks.
+bool may_have_forgotten_a_move(const Facts& it) {
+  return !it.has_pool && it.is_new_era && !it.evidence.is_standalone && !it.is_restored &&
+         !it.is_new_host && !it.is_trusted && (it.is_old || it.disk.has_swap_disks);
+}
+
 // ORDER_AFTER_A_LOST_MAJORITY and ORDER_AFTER_A_LOST_PAIR.
 bool has_lost_witnesses(const Facts& it) {
   return it.has_lost_majority || (it.may_have_gone_back && it.found.lost_heads() >= 2) ||
@@ -397,9 +432,11 @@ enum class Case : uint8_t {
   every_node_unheard,
   witnesses_unheard,
   ran_elsewhere,
+  maybe_a_clone,
   shares_its_key,
   trusted_without_etcd,
   catalog_unheard,
+  forgotten_move,
   old_by_a_backup,
   old,
   trusted,
@@ -443,6 +480,9 @@ Row first_case(const Facts& it) {
       {Case::ran_elsewhere,
        is_blocked_by(Obstacle::other_machine,
                      !takes_over && ran_elsewhere(evidence, it.root, it.found, it.is_current))},
+      {Case::maybe_a_clone,
+       is_blocked_by(Obstacle::maybe_a_clone,
+                     !takes_over && it.is_old && may_be_a_clone(evidence, it.root, it.found))},
       {Case::shares_its_key,
        is_blocked_by(Obstacle::shared_key,
                      takes_over && must_revoke_key(evidence, it.root, it.found))},
@@ -451,9 +491,9 @@ Row first_case(const Facts& it) {
       {Case::catalog_unheard,
        waits_for(Obstacle::pool, it.needs_catalog && (it.has_doubt || it.distrusts_root) &&
                                      !it.found.silent_members.empty())},
+      {Case::forgotten_move, is_blocked_by(Obstacle::forgotten_set, may_have_forgotten_a_move(it))},
       // Without a pool, nothing keeps a restored etcd from issuing an incarnation again. So a
-      // backup
-      // from before that can outrank the disk that has served since.
+      // backup from before that can outrank the disk that has served since.
       {Case::old_by_a_backup, is_blocked_by(Obstacle::old_by_a_backup,
                                             it.is_old && is_restored && !it.has_pool &&
                                                 it.disk.has_vms && !it.disk.state.recovering())},
@@ -501,11 +541,11 @@ Verdict judge_disk(const Facts& it) {
 // LEASE_ENDS_BEFORE_THE_FIRST_HEAD
 void add_last_run(const Facts& it, Verdict& verdict) {
   const HostMachine& own = it.evidence.machine;
-  verdict.follows_other_boot =
-      may_hold_lease(own, it.found.top) || may_hold_lease(own, it.root.head());
+  // A restored root may be from before the last reboot, which says nothing of today's guests.
+  verdict.has_living_guests = !may_hold_lease(own, it.found.top);
   // A start on another machine leaves its traces only in etcd and on two nodes.
   verdict.outlasts_lease =
-      verdict.follows_other_boot ||
+      may_hold_lease(own, it.found.top) || may_hold_lease(own, it.root.head()) ||
       (it.is_restored && !it.is_new_host && may_have_lost_a_pair(it.evidence, it.found));
   verdict.lacks_root =
       it.is_restored && !it.root.head().has_counter() &&

@@ -17,10 +17,11 @@ enum class Obstacle : uint8_t {
   etcd,               // Or trust-disk, unless the disk is old, blank or behind.
   pool,               // Likewise.
   other_machine,      // It needs --take-over.
+  maybe_a_clone,      // Likewise.
   shared_key,         // It needs a key that the former machine lacks.
   restore,            // Or trust-disk.
   maybe_not_new,      // Likewise: only its config says that no pool has its pages.
-  forgotten_set,      // Likewise: it has no pool, and etcd has gone back.
+  forgotten_set,      // Likewise: it has no pool, and etcd may have gone back.
   lost_witnesses,     // Likewise.
   other_last_writes,  // Likewise.
   old_by_a_backup,    // Or discard-pages.
@@ -32,6 +33,7 @@ struct Evidence {
     pb::HostChange::StartState state;
     Serial witness_set;
     bool has_vms = false;
+    bool has_swap_disks = false;
     bool has_drops = false;
     // The rollback marker, or a later change that this start has seen.
     std::optional<CommitCounter> marker;
@@ -51,6 +53,8 @@ struct Evidence {
 
   HostMachine machine;
   HardwareId hardware = HardwareId::unknown;
+  bool looks_like_its_clones = false;
+  bool is_standalone = false;
   KeyId key = KeyId::unknown;
   bool has_pool = true;
   bool has_external_etcd = false;
@@ -79,7 +83,7 @@ struct Verdict {
   Action action = Action::reboot;        // With an obstacle, by the evidence so far.
   Doubt doubt = Doubt::none;             // For the last two actions.
   bool outlasts_lease = false;           // A daemon on another machine may still have one.
-  bool follows_other_boot = false;       // The host last ran there, or before a reboot.
+  bool has_living_guests = false;        // The host last served in this boot.
   bool lacks_root = false;               // etcd has lost it, although it was not restored.
   bool may_have_rival = false;           // A successor, of which only its own daemon could tell.
   bool guests_can_settle_doubt = false;  // Paged ones can, for their own pages.

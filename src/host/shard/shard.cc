@@ -40,8 +40,9 @@ struct Shard::Parts {
   Callbacks callbacks;
   bool is_preloaded;
   std::shared_ptr<StoredIndex> stored;
-  LedgerOwner owner{options.owner, options.secret, options.host_machine, options.has_pool,
-                    options.hardware};
+  LedgerOwner owner{options.owner,        options.secret,   options.host_machine,
+                    options.has_pool,     options.hardware, options.looks_like_its_clones,
+                    options.is_standalone};
   StartWait wait{machine.loop};
   Lease lease{machine.loop};
   ShardStats stats;
@@ -93,9 +94,7 @@ struct Shard::Parts {
   }
 
   bool needs_lease() {
-    const auto is_swap_disk = [](const auto& it) { return it.second.is_swap_disk(); };
-    return lease.is_awaited() ||
-           (admission && ledger->lacks_lease() && std::ranges::any_of(index.vms(), is_swap_disk));
+    return lease.is_awaited() || (admission && ledger->lacks_lease() && index.has_swap_disks());
   }
 
   Task<> begin_epoch(const StartPlan& plan);

@@ -19,6 +19,8 @@ struct ShardOptions {
   OwnerId owner{};
   HostMachine host_machine;
   HardwareId hardware = HardwareId::unknown;
+  bool looks_like_its_clones = false;  // See daemon/hardware.h.
+  bool is_standalone = false;          // See host/config/standalone.h.
   Bytes secret;          // The host's; each VM's key is derived from it. It must outlive the disk.
   bool has_pool = true;  // If so, an empty list of pool members proves nothing.
   uint64_t dram_bytes = 0;

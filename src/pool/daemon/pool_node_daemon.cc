@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "daemon/files.h"
+#include "daemon/hardware.h"
 #include "daemon/key_updater.h"
 #include "daemon/mount_note.h"
 #include "daemon/process.h"
@@ -88,6 +89,11 @@ Result<> run_pool_node(const PoolNodeConfig& config, bool takes_over) {
       RealMachine::open(loop, config, node_name(id), io_threads(config));
   if (!real) return fail(real);
 
+  const Result<BootId> boot = this_boot(config);
+  if (!boot) return fail(boot);
+  const PoolMachine runs_on{this_machine(config), takes_over, *boot, read_hardware_id(),
+                            looks_like_its_clones()};
+
   KeyUpdater keys(loop, real->machine().etcd, config.tls, node_name(id), config.etcd_tls);
   PoolNode node(real->machine(), {.cluster = config.cluster,
                                   .id = id,
@@ -97,7 +103,7 @@ Result<> run_pool_node(const PoolNodeConfig& config, bool takes_over) {
                                   .certificate = read_file(config.tls.certificate),
                                   .check_number = std::bind_front(check_number, config),
                                   .answer_about_keys = std::bind_front(&KeyUpdater::answer, &keys),
-                                  .runs_on = {this_machine(config), takes_over}});
+                                  .runs_on = runs_on});
   const auto metrics_server =
       MetricsServer::open(loop, config.metrics, [&] { return report_health(loop, node, keys); });
   if (!metrics_server) return fail(metrics_server);

@@ -169,7 +169,8 @@ struct PoolNode::Parts {
         journal(machine, state, journal_options(options, machine.nvm.size())),
         store(machine.loop, machine.nvm, journal, state),
         record_log(machine, journal, state),
-        boot(machine, journal, state, options.id, options.certificate, options.runs_on) {}
+        boot(machine, journal, state, options.id, options.advertise, options.certificate,
+             options.runs_on) {}
 
   Machine machine;
   const PoolNodeOptions options;

@@ -11,12 +11,13 @@
 namespace tierswap {
 
 Boot::Boot(Machine machine, Journal& journal, const PoolState& state, PoolNodeId self,
-           std::string certificate, PoolMachine runs_on)
+           std::string address, std::string certificate, PoolMachine runs_on)
     : machine_(machine),
       journal_(journal),
       state_(state),
       registry_(machine.etcd),
       self_(self),
+      address_(std::move(address)),
       certificate_(std::move(certificate)),
       runs_on_(runs_on),
       start_(static_cast<uint32_t>(machine.loop.random())) {}
@@ -53,22 +54,46 @@ Task<Result<bool>> Boot::examine(bool has_whole_record_log) {
 Task<Result<bool>> Boot::take_incarnation() {
   const auto stored = co_await registry_.disk(node_name(self_));
   if (!stored) co_return fail(stored);
-  if (const MachineId last{stored->machine()};
-      last != MachineId::unknown && last != runs_on_.id && !runs_on_.takes_over) {
-    co_return fail(
-        Code::fenced,
-        fmt::format("{} last ran on another machine, or with another host name, machine id or "
-                    "runtime folder. To move it here, stop its daemon there, and start this one "
-                    "once with --take-over. If that daemon runs on, a new page may be saved with "
-                    "only one copy that counts",
-                    node_name(self_)));
-  }
   const CommitCounter disk = journal_.counter();
   const CommitCounter marked = machine_.rollback_marker.read().value_or(CommitCounter{});
   const CommitCounter known = std::max(marked, counter_in(*stored));
+  if (!runs_on_.takes_over) {
+    if (const Result<> own = co_await check_machine(*stored, disk < known); !own)
+      co_return fail(own);
+  }
   incarnation_ = std::max({incarnation_, stored->issued(), known.incarnation}) + 1;
   if (const auto swapped = co_await swap_record(*stored); !swapped) co_return fail(swapped);
   co_return disk < known;
+}
+
+// A clone has the original's machine id, and another boot. Unlike a host, a pool node has no lease
+// to wait out, so a clone is refused even if its disk is current.
+Task<Result<>> Boot::check_machine(pb::DiskRecord stored, bool is_disk_old) {
+  const auto refuse = [this](std::string_view why) {
+    return fail(Code::fenced,
+                fmt::format("{} {}. To run it here, stop its daemon on any other machine, and "
+                            "start this one once with --take-over. If that daemon runs on, a new "
+                            "page may be saved with only one copy that counts",
+                            node_name(self_), why));
+  };
+  if (const MachineId last{stored.machine()}; last != MachineId::unknown && last != runs_on_.id) {
+    co_return refuse(
+        "last ran on another machine, or with another host name, machine id or runtime folder");
+  }
+  if (const BootId last{stored.machine_boot()}; last == BootId::unknown || last == runs_on_.boot)
+    co_return {};
+  const HardwareId hardware{stored.hardware()};
+  if (are_different(hardware, runs_on_.hardware))
+    co_return refuse("last ran on another machine, or with another board or network card");
+  if (!may_be_clone_of(hardware, runs_on_.hardware, runs_on_.looks_like_its_clones)) co_return {};
+  constexpr auto kMayBeAClone = ", and this machine's hardware does not show that it is no clone";
+  if (is_disk_old)
+    co_return refuse(fmt::format("has rebooted onto an old or empty disk{}", kMayBeAClone));
+  const auto members = co_await registry_.pool_members();
+  if (!members) co_return fail(members);
+  const auto own = std::ranges::find(*members, std::to_underlying(self_), &pb::PoolMember::id);
+  if (own == members->end() || own->address().empty() || own->address() == address_) co_return {};
+  co_return refuse(fmt::format("last ran at {}{}", own->address(), kMayBeAClone));
 }
 
 // A node joins the pool only once etcd has its counter, so the loss of its disk will show.
@@ -110,6 +135,8 @@ Task<Result<>> Boot::swap_record(pb::DiskRecord stored) {
   desired.set_issued(incarnation_);
   desired.set_boot(ids_.boot());
   desired.set_machine(std::to_underlying(runs_on_.id));
+  desired.set_machine_boot(std::to_underlying(runs_on_.boot));
+  desired.set_hardware(std::to_underlying(runs_on_.hardware));
   desired.set_certificate(certificate_);
   const CommitCounter furthest =
       std::max({counter_in(stored), journal_.counter(),

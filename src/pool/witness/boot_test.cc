@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "pool/manager/test_pool.h"
+#include "sim/run/test_known_bug.h"
 
 namespace tierswap {
 namespace {
@@ -148,9 +149,10 @@ struct PoolNodeMove : testing::Test {
     node.computer.boot();
     const std::string address = &node == &first ? "pool/0" : "other";
     node.running = std::make_unique<PoolNode>(
-        node.computer.machine(),
-        PoolNodeOptions{
-            .cluster = "test", .listen = address, .advertise = address, .runs_on = machine});
+        node.computer.machine(), PoolNodeOptions{.cluster = "test",
+                                                 .listen = address,
+                                                 .advertise = shares_address ? "pool/0" : address,
+                                                 .runs_on = machine});
     const Result<> started = pool.world.run(node.running->start());
     if (!started) node.computer.kill();
     pool.world.run_for(2s);
@@ -160,6 +162,7 @@ struct PoolNodeMove : testing::Test {
     return !started && started.error().message.contains("--take-over");
   }
 
+  bool shares_address = false;
   TestPool pool{2};  // Like an earlier release, this has named no machine.
   TestPool::Node& first = pool.nodes[0];
   TestPool::Node second{pool.world, 0, 16 * kMiB};
@@ -181,6 +184,69 @@ TEST_F(PoolNodeMove, NeedsTheOrderOnlyOnceAndItsFormerMachineIsThenRefused) {
   EXPECT_TRUE(asks_for_order(start_on(first, {MachineId{1}})));
   second.computer.lose_power();
   EXPECT_TRUE(start_on(second, {MachineId{2}}));
+}
+
+// It has the first machine's id, in a boot of its own.
+class ClonedPoolNode : public PoolNodeMove {
+ protected:
+  static PoolMachine physical(uint64_t boot, uint64_t board) {
+    return {.id = MachineId{1}, .boot = BootId{boot}, .hardware = HardwareId{board}};
+  }
+  static PoolMachine virtual_in(uint64_t boot) {
+    PoolMachine machine = physical(boot, 1);
+    machine.looks_like_its_clones = true;
+    return machine;
+  }
+  Result<> clone_starts(PoolMachine original, PoolMachine clone) {
+    EXPECT_TRUE(start_on(first, original));
+    first.computer.process.on_halt = [] {};
+    second.computer.disk.restore(first.computer.disk.durable());
+    return start_on(second, clone);
+  }
+};
+
+TEST_F(ClonedPoolNode, IsRefusedOnOtherHardware) {
+  EXPECT_TRUE(asks_for_order(clone_starts(physical(1, 1), physical(2, 2))));
+  EXPECT_TRUE(TestOwner(pool).put(0, 1, 1));
+}
+
+TEST_F(ClonedPoolNode, IsRefusedAtAnotherAddress) {
+  EXPECT_TRUE(asks_for_order(clone_starts(virtual_in(1), virtual_in(2))));
+  EXPECT_TRUE(TestOwner(pool).put(0, 1, 1));
+}
+
+TEST_F(ClonedPoolNode, IsRefusedThoughEvenItsAddressIsTheSame) {
+  sim::expect_known_bug("G15", "the clone runs", [this] {
+    shares_address = true;
+    EXPECT_FALSE(clone_starts(virtual_in(1), virtual_in(2))) << "the clone runs";
+  });
+}
+
+TEST_F(ClonedPoolNode, IsRefusedOnAnEmptyDiskUntilThereIsAnOrder) {
+  ASSERT_TRUE(start_on(first, virtual_in(1)));
+  first.computer.lose_power();
+  first.computer.disk.restore({});
+  PoolMachine clone = virtual_in(2);
+  EXPECT_TRUE(asks_for_order(start_on(first, clone)));
+  clone.takes_over = true;
+  EXPECT_TRUE(start_on(first, clone));
+}
+
+TEST_F(ClonedPoolNode, IsNotSuspectedAfterAPlainRebootNorWithinOneBoot) {
+  for (const uint64_t boot : {1, 2}) {
+    first.computer.lose_power();
+    ASSERT_TRUE(start_on(first, virtual_in(boot)));
+  }
+  first.computer.lose_power();
+  first.computer.disk.restore({});
+  EXPECT_TRUE(start_on(first, virtual_in(2)));
+}
+
+TEST_F(ClonedPoolNode, NorIfItsHardwareVouchesForIt) {
+  ASSERT_TRUE(start_on(first, physical(1, 1)));
+  first.computer.lose_power();
+  first.computer.disk.restore({});
+  EXPECT_TRUE(start_on(first, physical(2, 1)));
 }
 
 TEST_F(PoolNodeMove, IsNotConfusedWithOneThatGetsAnEmptyDisk) {

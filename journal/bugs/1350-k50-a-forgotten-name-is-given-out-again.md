@@ -20,22 +20,22 @@ This is a fix in part. A name can still be given twice if its VM was added while
 
 ## Test
 
-`ForgottenName` in `lab/sim/run/forgotten_name_test.cc`. Its first case was the expected failure. `NorIfOnlyItsSilentHostKnowsIt` is expected to fail.
+`ForgottenName` in `lab/sim/run/forgotten_name_test.cc`. Its first case was the expected failure.
 
 ## Cost
 
 One more read of etcd for each admission. After a restore, and until every host has been heard or retired, each also lists the disks and asks each pool node. Meanwhile a silent host holds up every named VM if two pool nodes are silent too, or of release 0.2.0.
 
-## Left to try
+## The second fix
 
-Nothing that closes it. Take a host that was added after the backup, and that has no pool or has never reached it. After the restore, every machine in reach holds the same bytes whether or not that host exists. So only refusing every new name until an operator's order would be safe, after each restore. Waiting for the hosts that etcd still lists would narrow it, and failed as above.
+A host with a pool adds a named VM only if a pool node records it. It checks first that one answers, and takes the VM back if none has the manifest in the end. After a restore, a host that has not been heard holds up every new name, unless every pool node answers, has its manifest, and finds no such name there. So a host without a pool that etcd still lists is awaited.
 
-None of the fault model's exceptions covers this, since the silent host has the evidence. No page is lost or wrong: the two VMs have different ids, keys and sockets.
+Demanding two nodes would have kept the old bound of one silent node after a restore. But a pool of two could then add no VM while one node is down, which is an ordinary fault.
 
-## Why it is listed as a false report
+`UnrecordedName` and `ForgottenName.NorIfOnlyASilentPoolNodeKnowsIt` show it, and `DeniedPool.test_one_that_is_added_after_the_restore_needs_none` has the host without a pool.
 
-What is false is the answer that the name was free. Pages are stored, encrypted and served by a VM's id, and each guest stays attached to its own host's socket, so neither guest can read or lose a page by it.
+**Cost.** A host that reaches no pool node adds no named VM. After a restore, one silent host holds up every new name while any pool node is silent too, or if it has no pool. Transient VMs are exempt.
 
-A later command that gives only the name reaches the newer VM. For `vm rm` that matters: it is refused while that VM is in use, unless it has `--force`, but it removes an unused one. With `--id` it removes only the VM that is meant.
+## What is left
 
-Failing a named `vm add` until two pool nodes have the manifest would close this for hosts with a pool. But such a host could then admit no named VM while the pool is away, which is one ordinary fault, and a host without a pool would gain nothing.
+A host without a pool that was added after the backup leaves no trace, and nor does a record that etcd loses unannounced. Only refusing every new name until an order would be safe then. No page is lost or wrong: the two VMs have different ids, keys and sockets. But a command that gives only the name reaches the newer VM, so `vm rm` should have `--id`.

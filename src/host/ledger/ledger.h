@@ -85,6 +85,9 @@ class Ledger {
   bool has_manifest(uint64_t number) const { return manifest_ >= number || is_without_pool(); }
   // Returns has_manifest(), once that is true or the pool has had enough time.
   Task<bool> await_manifest(uint64_t number);
+  bool has_any_node_manifest(uint64_t number) const {
+    return has_manifest(number) || witnesses_.marks_of(Quorum::any_one).manifest >= number;
+  }
 
   // ---- Eras ----
 

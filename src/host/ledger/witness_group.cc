@@ -51,10 +51,11 @@ auto WitnessGroup::reached_by(Quorum quorum, Value value) const {
     boost::container::small_vector<T, 2 * tuning::kWitnessesPerHost> values;
     for (const auto& [id, link] : nodes_) {
       // RECEIPT_NAMES_THE_BOOT
-      if (quorum == Quorum::any_two || link.is_named_by(set)) values.push_back(value(link));
+      if (quorum <= Quorum::any_two || link.is_named_by(set)) values.push_back(value(link));
     }
-    const size_t needed = quorum == Quorum::any_two ? 2
-                          : quorum == Quorum::three ? tuning::kWitnessesPerDrop
+    const size_t needed = quorum == Quorum::any_one   ? 1
+                          : quorum == Quorum::any_two ? 2
+                          : quorum == Quorum::three   ? tuning::kWitnessesPerDrop
                           : quorum == Quorum::roll_call && set.is_pool_of_two()
                               ? 1
                               : set.witnesses().size() / 2 + 1;

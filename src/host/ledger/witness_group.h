@@ -12,7 +12,8 @@ namespace tierswap {
 class WitnessGroup {
  public:
   enum class Quorum : uint8_t {
-    any_two,    // Of all the nodes, in whatever boot.
+    any_one,    // Of all the nodes, in whatever boot.
+    any_two,    // Likewise.
     majority,   // Of the set.
     three,      // Likewise.
     roll_call,  // A majority, or one in a pool of two: FENCE_ON_TWO.

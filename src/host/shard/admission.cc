@@ -146,8 +146,17 @@ Task<Result<>> Admission::add_now(pb::VmSpec spec) {
   co_await index_writer_.durable();
   co_await ledger_.record(kNever);
   open(*index_.find(VmId{spec.id()}));
-  co_await record_in_manifest();
-  co_return {};
+  const uint64_t manifest = publish_manifest();
+  co_await ledger_.await_manifest(manifest);
+  if (is_transient(spec) || ledger_.has_any_node_manifest(manifest)) co_return {};
+
+  // Only the pool can keep a restored etcd from giving the name again; see name_check.h.
+  rare_path<"host: a VM is taken back, since no pool node has its name">();
+  std::ignore = co_await remove_now(spec.name(), /*is_abandoned=*/false);
+  co_return fail(Code::unreachable,
+                 fmt::format("VM {} is not added, since no pool node has recorded its name; try "
+                             "again when the host reaches one",
+                             spec.name()));
 }
 
 Task<Result<>> Admission::remove_now(std::string name, bool is_abandoned) {

@@ -17,6 +17,11 @@ Task<Result<>> NameCheck::run(std::string name) {
 }
 
 Task<Result<>> NameCheck::try_once(std::string name) {
+  const auto answers = [](const Link& link) { return link->writes.responsive(); };
+  if (!links_.all().empty() && std::ranges::none_of(links_.all(), answers)) {
+    co_return fail(Code::conflict,
+                   "a pool node must record a new VM's name; try again when the host reaches one");
+  }
   Registry registry = links_.registry();
   const Result<pb::Era> era = co_await registry.era();
   if (!era) co_return fail(era);
@@ -38,8 +43,10 @@ Task<Result<>> NameCheck::try_once(std::string name) {
            (record != disks->end() && !is_restored_since(record->second.roll_call(), *era));
   });
   for (const uint32_t host : hosts) {
-    // A manifest that an admission has waited for is on two nodes at least.
-    if (!pool.with_name.contains(host) && pool.silent_nodes < 2) continue;
+    // An admission has waited for one node to have its manifest. A host without a pool has none.
+    if (pool.without_name.contains(host) && !pool.with_name.contains(host) &&
+        pool.silent_nodes == 0)
+      continue;
     co_return fail(Code::conflict,
                    fmt::format("etcd was restored, and {} may have a VM named '{}' that it has yet "
                                "to record again; bring that host back or retire it, and try again",

@@ -1,6 +1,6 @@
 // A restored etcd may have forgotten that a name is taken, until each host has written its VMs
-// again. For the hosts that have not, this asks the pool, which has their manifests. The admission
-// owns it, on the shard's loop.
+// again. For the hosts that have not, this asks the pool, which has their manifests. So a host with
+// a pool adds no named VM without it. The admission owns this, on the shard's loop.
 #pragma once
 
 #include "host/pool_client/pool_links.h"
@@ -11,7 +11,8 @@ class NameCheck {
  public:
   NameCheck(Loop& loop, PoolLinks& links) : loop_(loop), links_(links) {}
 
-  // Fails with `unreachable` while a VM that etcd has forgotten may have the name.
+  // Fails with `unreachable` while a VM that etcd has forgotten may have the name, or the pool
+  // could not remember it.
   Task<Result<>> run(std::string name);
 
  private:

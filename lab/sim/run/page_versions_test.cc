@@ -615,6 +615,34 @@ TEST_F(GuestOnAnOldDisk, KeepsItsPoolCopiesThroughAnOutageWhileTheyAreRead) {
   for (const PageNo page : in_pool) ASSERT_TRUE(location_of(page).in_pool()) << "one copy is left";
 }
 
+TEST_F(GuestOnAnOldDisk, IsNotHeldUpByADamagedPoolCopyBesideADeadNode) {
+  const std::map<PageNo, Version> local = absent_local_pages();
+  const Image old = copy_disk();
+  cluster.order_vm(host, 1000, Activity::rest, "neighbour");
+  heal();
+  fill();
+  ASSERT_TRUE(location_of(local.begin()->first).in_pool());
+  std::vector<Bytes> samples;
+  const Bytes disk = old.read(0, host.computer().disk.size());
+  for (size_t at = 0; at < disk.size(); at += kPageSize)
+    samples.push_back(disk.substr(at + 99, 32));
+  std::erase_if(samples, [](const Bytes& it) { return std::ranges::count(it, '\0') > 4; });
+  for (PoolServer* server : cluster.pool()) {
+    server->computer().port.tamper = [&](bool is_reply, Bytes& message) {
+      for (const Bytes& sample : samples) {
+        if (const size_t at = message.find(sample); is_reply && at != Bytes::npos) message[at] ^= 1;
+      }
+    };
+  }
+  cluster.pool()[0]->kill();
+  start_on(old);
+  ASSERT_TRUE(world.run_until([&] { return host.serving(); }, 120s)) << host.waiting_for();
+  for (PoolServer* server : cluster.pool()) server->computer().port.tamper = {};
+  EXPECT_TRUE(
+      std::ranges::any_of(local, [&](auto it) { return location_of(it.first).is_local(); }));
+  expect_every_page();
+}
+
 // The VM got its guest while the host was cut off, so the ledger calls it a swap disk.
 class UnrecordedGuest : public PageVersions {
  protected:

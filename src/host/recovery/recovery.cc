@@ -376,7 +376,8 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed, Pass pass) {
 }
 
 // A kept page's *twin* is a pool copy of the same version. This removes from `copies` each damaged
-// twin of an intact page. It returns false if the pool has not answered.
+// twin of an intact page. It returns false if the pool has not answered. One holder's answer is
+// enough, since the other may be dead, and the intact page can move to the pool again.
 Task<bool> Recovery::spare_intact_twins(Serial segment, std::vector<Copy>& copies) {
   const auto kept_of = [this](PageRef ref) { return index_.find(ref.vm)->table.get(ref.page); };
   std::map<PageRef, PageEntry> unread;
@@ -398,7 +399,7 @@ Task<bool> Recovery::spare_intact_twins(Serial segment, std::vector<Copy>& copie
           records.substr(copy.location.offset() - begin, copy.location.length());
       return index_.find(ref.vm)->cipher.open(ref.page, copy.version, record).has_value();
     });
-    return unread.empty();
+    return true;
   };
   const Result<> read = co_await reader_.read({segment, begin, end - begin, accept},
                                               loop_.now() + tuning::kMaxRecoveryCallTimeout);

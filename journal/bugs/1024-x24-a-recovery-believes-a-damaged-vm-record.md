@@ -24,4 +24,6 @@ Each record must also pass an admission's checks of size and quota. One that the
 
 One more read of etcd for each VM that the manifest lacks.
 
-What only etcd has can still be wrong in a way that an admission could have written, such as another quota. Catching that needs a tag on the record, which is a change of format.
+## U54: Damage that an admission could have written
+
+What only etcd had could still be wrong in such a way, as with another quota or rate. The simulator repeated that. Since 0.5.0 a host writes a checksum into each VM's record, and adds it to its older records at its next start. A recovery waits at a wrong one, unless the manifest has that VM with the same quota. `DamagedVmRecord.AlsoIfAnAdmissionCouldHaveWrittenIt` shows it. It costs one field, and catches damage but no forgery.

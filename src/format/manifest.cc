@@ -7,6 +7,7 @@
 
 #include "base/limits.h"
 #include "base/size.h"
+#include "format/checksum.h"
 #include "format/plain.h"
 #include "format/record.h"
 #include "format/serial.h"
@@ -54,6 +55,12 @@ Result<> check_quota(const pb::VmSpec& vm) {
   if (vm.quota_bytes() >= kPageSize && vm.quota_bytes() <= kMaxVmBytes) return {};
   return fail(Code::invalid,
               fmt::format("the quota must be from 4 KiB to {}", format_size(kMaxVmBytes)));
+}
+
+pb::VmSpec with_checksum(pb::VmSpec vm) {
+  vm.clear_checksum();
+  vm.set_checksum(checksum(vm.SerializeAsString()));
+  return vm;
 }
 
 bool lists(const pb::Manifest& manifest, const pb::VmSpec& vm) {

@@ -33,6 +33,9 @@ std::optional<pb::Manifest> open_manifest(ByteView host_secret, OwnerId owner,
 Result<> check_size(const pb::VmSpec& vm);
 Result<> check_quota(const pb::VmSpec& vm);
 
+// As etcd stores it, since that may be the VM's only record.
+pb::VmSpec with_checksum(pb::VmSpec vm);
+
 bool lists(const pb::Manifest& manifest, const pb::VmSpec& vm);  // As one that is not removed.
 bool shows_removed(const pb::Manifest& manifest, const pb::VmSpec& vm);
 // Adds the manifest's VMs to those that etcd lists. etcd's records bear no tag, so where both have

@@ -54,6 +54,21 @@ TEST(DamagedVmRecord, WithoutAManifestTheHostWaitsForAGoodOne) {
   }
 }
 
+TEST(DamagedVmRecord, AlsoIfAnAdmissionCouldHaveWrittenIt) {
+  Rivals run(0);
+  pb::VmSpec record = *run.world.run(run.cluster.registry.find_vm(Rival::kVm));
+  record.set_swap_rate_bytes(kMiB);
+  run.first.lose_power();
+  run.first.computer.disk.restore({});
+  run.world.etcd.keys.at(kKey) = **to_json(kKey, record, {});
+  run.first.start();
+  ASSERT_FALSE(run.first.comes_up()) << specs_of(run.first);
+  EXPECT_THAT(run.first.shard->status().waiting_for(), testing::HasSubstr("damaged"));
+  record.clear_checksum();  // As an earlier release has written it.
+  run.world.etcd.keys.at(kKey) = **to_json(kKey, record, {});
+  EXPECT_TRUE(run.first.comes_up());
+}
+
 TEST(DamagedVmRecord, AnIntactOneNeedsNoOperator) {
   Rivals run(3);
   run.first.lose_power();

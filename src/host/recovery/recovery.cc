@@ -53,9 +53,26 @@ bool has_forgotten_removals(const Inheritance& heir) {
                                 tuning::kRememberedRemovals);
 }
 
-// What only etcd says of a VM must be what an admission could have written, under that name.
-Task<Result<>> check_record(Registry registry, const pb::Manifest& manifest, const pb::VmSpec& vm) {
+// Releases before 0.5.0 wrote no checksum.
+std::set<uint64_t> take_checksums(std::vector<pb::VmSpec>& records) {
+  std::set<uint64_t> damaged;
+  for (pb::VmSpec& vm : records) {
+    if (vm.checksum() != 0 && vm.checksum() != with_checksum(vm).checksum())
+      damaged.insert(vm.id());
+    vm.clear_checksum();
+  }
+  return damaged;
+}
+
+// What only etcd says of a VM must be intact, and what an admission could have written, under that
+// name.
+Task<Result<>> check_record(Registry registry, const pb::Manifest& manifest, const pb::VmSpec& vm,
+                            bool is_damaged) {
+  const bool has_manifests_quota = std::ranges::any_of(manifest.vms(), [&](const pb::VmSpec& it) {
+    return it.id() == vm.id() && decode(it.quota_change()) == decode(vm.quota_change());
+  });
   Result<> valid = check_size(vm);
+  if (is_damaged && !has_manifests_quota) valid = fail(Code::corrupt, "its checksum is wrong");
   if (valid) valid = check_quota(vm);
   if (valid && !lists(manifest, vm)) {
     const Result<pb::VmSpec> named = co_await registry.find_vm(vm.name());
@@ -86,11 +103,12 @@ Task<Result<std::vector<pb::VmSpec>>> find_vms(Registry registry, OwnerId owner,
   auto vms = co_await registry.vms_of(owner);
   if (!vms) co_return vms;
   const size_t listed = vms->size();
+  const std::set<uint64_t> damaged = take_checksums(*vms);
   merge_vms(manifest, *vms);
   for (const pb::VmSpec& vm : std::span(*vms).first(listed)) {
     if (is_removed(manifest, vm)) continue;
-    if (const auto valid = co_await check_record(registry, manifest, vm); !valid)
-      co_return fail(valid);
+    const Result<> valid = co_await check_record(registry, manifest, vm, damaged.contains(vm.id()));
+    if (!valid) co_return fail(valid);
   }
   if (vms->size() == listed) co_return vms;
   const auto removed = co_await registry.tombstones(owner);

@@ -134,7 +134,7 @@ Task<Result<>> Admission::add_now(pb::VmSpec spec) {
   *spec.mutable_admission() = encode(Serial{ledger_.epoch(), ++admissions_});
 
   if (const auto reserved = co_await reserve(spec); !reserved) co_return reserved;
-  Result<> named = co_await registry_.add_vm(spec);
+  Result<> named = co_await registry_.add_vm(with_checksum(spec));
   if (named) named = co_await registry_.void_check(options_.owner);
   if (!named) {
     release_unneeded_backing();
@@ -216,12 +216,12 @@ Task<> Admission::record_in_manifest() { co_await ledger_.await_manifest(publish
 // The record stays, so that a repeated command still comes here. A recovery passes over it.
 Task<Result<>> Admission::mark_removed(pb::VmSpec spec) {
   spec.set_is_removed(true);
-  return registry_.put_vm(std::move(spec));
+  return registry_.put_vm(with_checksum(std::move(spec)));
 }
 
 Task<Result<>> Admission::give_up_name(pb::VmSpec spec) {
   const Result<> recorded = co_await record_in_registry();
-  co_return recorded ? co_await registry_.erase_vm(std::move(spec)) : recorded;
+  co_return recorded ? co_await registry_.erase_vm(with_checksum(std::move(spec))) : recorded;
 }
 
 // Before a removal counts as done. The registry can then expose an older disk by itself, even if
@@ -294,11 +294,11 @@ Task<Result<>> Admission::set_quota_now(std::string name, uint64_t quota_bytes,
 
   Result<> result = fits(vm, quota_bytes, vm.cached_pages);
   if (result) result = co_await reserve(spec);
-  if (result) result = co_await registry_.put_vm(spec);
+  if (result) result = co_await registry_.put_vm(with_checksum(spec));
   if (result) co_await found->second->shed_copies(quota_bytes / kPageSize);
   if (result && !(result = co_await fits_after_recovery(vm, quota_bytes))) {
     // A refusal must leave nothing that a recovery could find.
-    const Result<> undone = co_await registry_.put_vm(vm.spec);
+    const Result<> undone = co_await registry_.put_vm(with_checksum(vm.spec));
     if (!undone) result = fail(Code::unreachable, undone.error().message);
   }
   if (result) {
@@ -531,7 +531,8 @@ Task<Result<>> Admission::sync_registry() {
   std::set<uint64_t> in_sync;
   for (const pb::VmSpec& spec : *listed) {
     const VmState* vm = find_living(VmId{spec.id()});
-    if (vm && vm->spec.SerializeAsString() == spec.SerializeAsString()) in_sync.insert(spec.id());
+    if (vm && with_checksum(vm->spec).SerializeAsString() == spec.SerializeAsString())
+      in_sync.insert(spec.id());
     if (vm) continue;
     if (const auto recorded = co_await record_removals(); !recorded) co_return recorded;
     if (!ledger_.has_manifest(last_removal_)) {
@@ -545,7 +546,7 @@ Task<Result<>> Admission::sync_registry() {
   for (const auto& [name, vm] : vms_) {
     if (in_sync.contains(vm->spec().id())) continue;
     // A name that another host has must not keep the other VMs out of the registry.
-    const auto put = co_await registry_.put_vm(vm->spec());
+    const auto put = co_await registry_.put_vm(with_checksum(vm->spec()));
     if (!put && !failed_with(put, Code::conflict)) co_return put;
     registry_may_differ_ |= !put;
   }
@@ -559,7 +560,7 @@ Task<Result<>> Admission::sync_memory_vms(std::vector<VmId> vms) {
   for (const VmId id : vms) {
     const VmState* vm = find_living(id);
     if (!vm) continue;
-    if (const auto put = co_await registry_.put_vm(vm->spec); !put) co_return put;
+    if (const auto put = co_await registry_.put_vm(with_checksum(vm->spec)); !put) co_return put;
   }
   co_return {};
 }

@@ -114,13 +114,14 @@ def new_boots(rig):
     populate(rig)
     for do, second, target in ("kill", "kill", "host/0"), ("rollback", "kill", "host/0"), ("wipe", "wipe", "pool/1"), ("rollback", "reboot", "pool/*"):
         rig.keep_disks("host/0")
-        with rig.down("host/0", do, spares=pool_pages(rig, "cold")) as (host,):
+        order = ["--take-over"] * (do != "kill")  # This machine may be virtual, and then passes for its own clone.
+        with rig.down("host/0", do, order, spares=pool_pages(rig, "cold")) as (host,):
             host.reboot()
             host.change_boot_id()
         with rig.fault("await", [host]):
             lease_end = time.time() + LEASE_S
             rig.expect(not serves(rig.uris["cold"], 10), f"host/0 served at once after a {do} and a reboot")
-            during(rig.down(target, second), 0.5, 0)
+            during(rig.down(target, second, order if target == host.name else ()), 0.5, 0)
             rig.expect(not serves(rig.uris["cold"], lease_end - time.time()), "host/0 served before its former lease had ended")
             rig.expect(serves(rig.uris["cold"], 2 * LEASE_S), "host/0 did not serve after that")
         rig.heal()

@@ -168,8 +168,8 @@ class Rig:
             fault["end"] = time.time()
 
     @contextmanager
-    def down(self, patterns, do="kill", **more):
-        """Kills the nodes, does `do` to their disks, and starts them when the block ends."""
+    def down(self, patterns, do="kill", flags=(), **more):
+        """Kills the nodes, does `do` to their disks, and starts them with `flags` when the block ends."""
         with self.fault(do, self.find(patterns), **more) as nodes:
             for node in nodes:
                 self.expect(node.alive(), f"{node.name} had stopped by itself")
@@ -180,7 +180,7 @@ class Rig:
                     getattr(node, do)()
             yield nodes
             for node in nodes:
-                node.start()
+                node.start(*flags)
 
     @contextmanager
     def paused(self, patterns):

@@ -51,6 +51,7 @@ class Node(node.Node):
         self.old_disk = None  # A copy of its data folder, which a fault may put back.
         self.torn_at = None  # If that copy was taken in the middle of a write, the number of syncs by then.
         self.torn_copy_age = None  # In syncs, if it has not served since such a torn copy was put back.
+        self.has_new_boot_id = self.has_other_disk = False  # Since it last served.
         self.closed_to_clients = False
         self.busy = threading.Lock()  # Held by the one fault that is at work on this node.
         self.commands = threading.Lock()  # Held by a command that changes its VMs, or by a fault that keeps those out.
@@ -82,6 +83,7 @@ class Node(node.Node):
         twin.config, twin.log = self.config.with_name(f"{tag}.toml"), self.log.with_name(f"{self.log.name}-{tag}")
         twin.process, twin.down, twin.state = None, None, threading.RLock()
         twin.argv = [*self.argv[:-1], twin.config]
+        twin.has_other_disk = False
         shutil.copy(self.config, twin.config)
         twin.configure(data=str(data), runtime=str(runtime), mount_note=f"{tag}.mount",
                        **{key: self.setting(key).replace(self.address, twin.address) for key in ("listen", "metrics")})
@@ -124,7 +126,8 @@ class Node(node.Node):
             self.note("start")
             self.count_as_down()
             self.cluster.event("start", self.name)
-            super().start(*flags)
+            # The runbook: nothing tells a virtual machine that has rebooted onto another disk from its clone.
+            super().start(*flags or ["--take-over"] * (self.has_new_boot_id and self.has_other_disk))
             self.supervised = supervised
 
     def count_as_down(self):
@@ -186,6 +189,7 @@ class Node(node.Node):
                 with self.state:
                     if self.down and self.supervised and self.process is process:
                         self.down.end, self.down, self.torn_copy_age = now(), None, None
+                        self.has_new_boot_id = self.has_other_disk = False
             time.sleep(0.15 if self.down else 0.5)
 
     def restart_after_exit(self):
@@ -226,6 +230,7 @@ class Node(node.Node):
 
     def change_boot_id(self) -> None:
         self.note("new boot id")
+        self.has_new_boot_id = True
         self.cluster.event("boot id", self.name)
         super().change_boot_id()
 
@@ -271,12 +276,14 @@ class Node(node.Node):
 
     def put_old_disk(self):
         self.note_new_boot("old disk")
+        self.has_other_disk = True
         self.unsynced.unlink(missing_ok=True)
         copy_folder(self.old_disk, self.data)
         self.torn_copy_age = None if self.torn_at is None else self.disk_counts()[2] - self.torn_at
 
     def put_empty_disk(self):
         self.note_new_boot("empty disk")
+        self.has_other_disk = True
         self.unsynced.unlink(missing_ok=True)
         self.wipe()
         self.torn_copy_age = None

@@ -127,6 +127,9 @@ class DeniedPool(RestoreTest):
         daemon = self.enterContext(subprocess.Popen([TIERSWAP, "host", "--config", config], stderr=subprocess.DEVNULL))
         self.addCleanup(daemon.kill)
         add = "vm", "add", "new", "--host=1", "--size=1MiB", "--quota=1MiB"
+        # Only the first host knows which names it has.
+        wait_until(lambda: "host/0 may have a VM named 'new'" in self.cluster.command(*add, check=False).stderr, self.cluster.logs)
+        self.cluster.command("host", "trust-disk", 0, "--force")
         wait_until(lambda: self.cluster.command(*add, check=False).returncode == 0, lambda: self.cluster.command("status", check=False).stdout)
 
 

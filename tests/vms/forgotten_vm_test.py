@@ -7,21 +7,24 @@ from tests.harness.cluster import Cluster
 from tests.harness.processes import run, wait_until
 
 
-def add_unknown_to_the_pool_and_stop_its_host(cluster: Cluster) -> None:
-    pool = [name for name in cluster.nodes if name.startswith("pool/")]
-    cluster.kill(*pool)
+def etcdctl(cluster: Cluster, *words: str) -> str:
+    keys = cluster.dir / "keys"
+    return run("etcdctl", f"--endpoints=https://{cluster.nodes['etcd/0']['addresses'][0]}", f"--cacert={keys}/ca.crt",
+               f"--cert={keys}/admin.crt", f"--key={keys}/admin.key", "--dial-timeout=60s", "--command-timeout=60s", *words).stdout
+
+
+def lose_the_record_of_a_stopped_hosts_vm(cluster: Cluster) -> None:
     cluster.add_vm("x", size="1MiB", host=0)
     cluster.signal("host/0", signal.SIGSTOP)
-    cluster.restart(*pool)
+    for key in etcdctl(cluster, "get", "--prefix", "--keys-only", "/tierswap/").split():
+        if key.endswith("/x"):
+            etcdctl(cluster, "del", key)
 
 
 class Namesakes(unittest.TestCase):
     def test_vm_show_describes_the_one_that_vm_rm_removes(self):
         cluster = self.enterContext(Cluster(hosts=2, etcd_nodes=1))
-        add_unknown_to_the_pool_and_stop_its_host(cluster)
-        cluster.kill("etcd/0")
-        cluster.wipe("etcd/0")
-        cluster.restart("etcd/0")
+        lose_the_record_of_a_stopped_hosts_vm(cluster)
         add = "vm", "add", "x", "--host=1", "--size=1MiB", "--quota=1MiB"
         wait_until(lambda: cluster.command(*add, check=False).returncode == 0, "the name to be given out again")
         cluster.signal("host/0", signal.SIGCONT)
@@ -34,10 +37,7 @@ class Namesakes(unittest.TestCase):
 class SilentNamesake(unittest.TestCase):
     def test_vm_show_does_not_describe_the_older_one_while_etcd_is_down(self):
         cluster = self.enterContext(Cluster(hosts=2, etcd_nodes=1))
-        add_unknown_to_the_pool_and_stop_its_host(cluster)
-        cluster.kill("etcd/0")
-        cluster.wipe("etcd/0")
-        cluster.restart("etcd/0")
+        lose_the_record_of_a_stopped_hosts_vm(cluster)
         add = "vm", "add", "x", "--host=1", "--size=1MiB", "--quota=1MiB"
         wait_until(lambda: cluster.command(*add, check=False).returncode == 0, "the name to be given out again")
         cluster.kill("host/1", "etcd/0")
@@ -53,10 +53,7 @@ class ForgottenVm(unittest.TestCase):
         self.cluster.add_vm("vm")
 
     def empty_etcd(self):
-        keys = self.cluster.dir / "keys"
-        run("etcdctl", f"--endpoints=https://{self.cluster.nodes['etcd/0']['addresses'][0]}", f"--cacert={keys}/ca.crt",
-            f"--cert={keys}/admin.crt", f"--key={keys}/admin.key", "--dial-timeout=60s", "--command-timeout=60s",
-            "del", "--prefix", "/tierswap/")
+        etcdctl(self.cluster, "del", "--prefix", "/tierswap/")
 
     def test_vm_rm_does_not_deny_the_vm_of_a_host_that_serves(self):
         self.empty_etcd()

@@ -1,7 +1,6 @@
 // A replaced machine comes back, and only its successor's daemon can tell that it was replaced.
 #include <gmock/gmock.h>
 
-#include "sim/run/test_known_bug.h"
 #include "sim/run/test_rivals.h"
 
 namespace tierswap::sim {
@@ -220,11 +219,10 @@ TEST(RepairedMachine, KnowsItsOwnBootsAlsoIfItsStartsAreCutShort) {
 
 // To everybody else it is the first machine, after a power cut that has cost it its drive.
 TEST(CloneOfTheLastBoot, IsRefusedWhileTheOriginalIsDown) {
-  expect_known_bug("K6", "the clone serves", [] {
-    ListingClones run(3);
-    run.start_in(run.second, {1, 2});
-    EXPECT_FALSE(run.second.comes_up()) << "the clone serves";
-  });
+  ListingClones run(3);
+  run.second.make_virtual();
+  run.start_in(run.second, {1, 2});
+  EXPECT_FALSE(run.second.comes_up()) << "the clone serves";
 }
 
 // The first machine serves with key 1.
@@ -310,14 +308,6 @@ TEST(MoveThatEtcdForgets, TheSuccessorHasTimeToSpeakUp) {
   }
 }
 
-TEST(MoveThatEtcdForgets, TheSuccessorNeedsNoOrderAfterALongOutage) {
-  expect_known_bug("N2462", "read_as_new_client", [] {
-    ForgottenMove run(Return::reconnects, 60s);
-    run.world.loop.at(run.world.now() + 1s, [&] { run.second.computer.etcd.cut_off = false; });
-    expect_only_the_second_to_serve(run);
-  });
-}
-
 TEST(MoveThatEtcdForgets, ASuccessorThatStillWaitsDoesSoAgain) {
   Rivals run(0);
   run.first.computer.etcd.cut_off = true;
@@ -332,7 +322,7 @@ TEST(MoveThatEtcdForgets, ASuccessorThatStillWaitsDoesSoAgain) {
   EXPECT_FALSE(run.first.takes_new_clients());
 }
 
-TEST(MoveThatEtcdForgets, AHostThatNeverMovedNeedsNoOrder) {
+TEST(MoveThatEtcdForgets, AHostThatNeverMovedNeedsAnOrderOnlyIfItsLeaseHasLapsed) {
   for (const Duration outage : {0s, 60s}) {
     Rivals run(0);
     run.world.etcd.down = true;
@@ -340,6 +330,11 @@ TEST(MoveThatEtcdForgets, AHostThatNeverMovedNeedsNoOrder) {
     run.world.etcd.begin_era(EraCause::cold_start);
     run.world.etcd.down = false;
     run.world.run_for(outage == 0s ? 1s : 10s);
+    ASSERT_EQ(run.first.takes_new_clients(), outage == 0s);
+    if (outage != 0s) {
+      ASSERT_TRUE(run.first.shard->override_start(pb::TRUST_DISK));
+      run.world.run_for(2s);
+    }
     EXPECT_EQ(run.first.read_as_new_client(), 1);
     EXPECT_TRUE(run.first.write(2));
   }
@@ -364,11 +359,9 @@ TEST(MoveThatEtcdForgets, AMachineThatMissesItsOwnRecordNeedsAnOrder) {
 }
 
 TEST(MoveThatEtcdForgets, SoDoesOneThatWasIdleAndHasRestarted) {
-  expect_known_bug("K8", "the replaced machine serves", [] {
-    ForgottenMove run(Return::restarts, 1s, /*age_of_disks=*/12s);
-    run.world.run_for(60s);
-    EXPECT_NE(run.first.read_as_new_client(), 1) << "the replaced machine serves";
-  });
+  ForgottenMove run(Return::restarts, 1s, /*age_of_disks=*/12s);
+  run.world.run_for(60s);
+  EXPECT_NE(run.first.read_as_new_client(), 1) << "the replaced machine serves";
 }
 
 TEST(MoveThatEtcdForgets, SoDoesOneThatFirstStartsWithoutItsDrive) {
@@ -377,7 +370,8 @@ TEST(MoveThatEtcdForgets, SoDoesOneThatFirstStartsWithoutItsDrive) {
   const Image drive = run.first.computer.disk.durable();
   run.first.computer.disk.restore({});
   run.first.start();
-  ASSERT_TRUE(run.first.comes_up());
+  ASSERT_FALSE(run.first.comes_up());
+  ASSERT_TRUE(run.first.shard->override_start(pb::TRUST_DISK) && run.first.comes_up());
   run.world.run_for(30s);
   run.first.lose_power();
   run.first.computer.disk.restore(drive);
@@ -401,11 +395,9 @@ TEST(IdleHostWithoutAPool, LeavesACopyOfItsDiskCurrent) {
 }
 
 TEST(MoveThatEtcdForgets, TheReplacedMachineWaitsWhileItsSuccessorIsCutOff) {
-  expect_known_bug("K8", "the replaced machine serves", [] {
-    ForgottenMove run(Return::reconnects, 1s);
-    run.world.run_for(60s);
-    EXPECT_NE(run.first.read_as_new_client(), 1) << "the replaced machine serves";
-  });
+  ForgottenMove run(Return::reconnects, 1s);
+  run.world.run_for(60s);
+  EXPECT_NE(run.first.read_as_new_client(), 1) << "the replaced machine serves";
 }
 
 // A daemon registers its address only if this names its own machine.

@@ -37,10 +37,13 @@ class Daemon:
         self.kind = config.parent.name.rstrip("0123456789")
         self.name, self.data = f"{self.kind}/{self.settings['id']}", Path(self.settings["data"])
         self.old, self.lock = machine.folder / f"old-{self.kind}", threading.Lock()
+        # It may be virtual, and then needs an order for a lost disk. A file outlasts a power cut that comes before it has served.
+        self.has_lost_disk = machine.folder / f"lost-{self.kind}"
 
     def start(self):
         with open(self.machine.folder / f"{self.kind}.log", "a") as log:
-            self.process = subprocess.Popen([TIERSWAP, KINDS[self.kind], "--config", self.config], stdout=log, stderr=log)
+            order = ["--take-over"] * (self.kind != "etcd" and self.has_lost_disk.exists())
+            self.process = subprocess.Popen([TIERSWAP, KINDS[self.kind], "--config", self.config, *order], stdout=log, stderr=log)
 
     def clear_memory(self):
         runtime = Path(self.settings["runtime"])
@@ -51,6 +54,7 @@ class Daemon:
 
     def lose_disk(self, well_at):
         """An old disk must be older than a time when the cluster was well, or there would be no evidence of it."""
+        self.has_lost_disk.touch()
         shutil.rmtree(self.data)
         if self.old.exists() and self.old.stat().st_ctime + 3 < well_at and random.random() < 0.6:
             do = "rollback"
@@ -152,6 +156,8 @@ class Machine:
                 spares = {vm: min(pages.get(vm, 0) for _, pages in calm) for vm in idle}
                 self.well.with_suffix(".new").write_text(json.dumps({"at": began, "spares": spares}))
                 self.well.with_suffix(".new").rename(self.well)
+                for daemon in self.daemons:
+                    daemon.has_lost_disk.unlink(missing_ok=True)
                 for daemon in self.daemons if self.is_loaded else []:
                     daemon.keep_disk_if_due()
 

@@ -290,7 +290,7 @@ TEST_F(MachineLoans, LoansAreRepaidFirstAndThenEntitlementsDownToTheMinimums) {
     EXPECT_EQ(guest(number).memory().noted_limit(), kEntitlement / 8);
 }
 
-TEST(MachineLoan, WithoutThePoolItGrowsOnlyAsFarAsLocalNvmCouldTakeItBack) {
+TEST(MachineLoan, WithOrWithoutThePoolItGrowsOnlyAsFarAsLocalNvmCouldTakeItBack) {
   constexpr uint64_t kNvmPages = 32 * kMiB / kPageSize;
   SharedHost sim(0, Sharing::machine);
   sim.host.lendable_pages = 100 * kPages;
@@ -299,7 +299,7 @@ TEST(MachineLoan, WithoutThePoolItGrowsOnlyAsFarAsLocalNvmCouldTakeItBack) {
     sim.run_audited(5s);
     return (sim.budget().budget_bytes() - sim.budget().entitled_bytes()) / kPageSize;
   };
-  EXPECT_GT(loans(), kNvmPages);
+  EXPECT_LT(loans(), kNvmPages);
   for (PoolServer* node : sim.cluster.pool()) node->kill();
   EXPECT_LT(loans(), kNvmPages);
   EXPECT_GT(loans(), kNvmPages / 2);

@@ -15,6 +15,7 @@
 #include "daemon/process.h"
 #include "daemon/real_machine.h"
 #include "daemon/tuning.h"
+#include "host/config/standalone.h"
 #include "host/daemon/host_api.h"
 #include "host/daemon/host_control.h"
 #include "host/daemon/host_metrics.h"
@@ -46,6 +47,8 @@ ShardOptions shard_options(const HostConfig& config, const Bytes& secret,
           .owner = OwnerId{config.id},
           .host_machine = machine,
           .hardware = read_hardware_id(),
+          .looks_like_its_clones = looks_like_its_clones(),
+          .is_standalone = is_standalone(config),
           .secret = secret,
           .has_pool = config.has_pool,
           .dram_bytes = config.dram,

@@ -89,7 +89,8 @@ void Frames::adopt(PageRange pages) {
 }
 
 void Frames::rank_adopted(PageNo page) {
-  if (state(page) == PageState::resident) resident_->insert(page, Need::write);
+  // One with an origin has left and come back since, and may be among the prepaged ones.
+  if (state(page) == PageState::resident && !has_origin(page)) resident_->insert(page, Need::write);
 }
 
 bool Frames::try_begin_fetching(PageNo page) { return try_leave_absent(page, PageState::fetching); }
@@ -129,6 +130,7 @@ void Frames::set_spare(int64_t frames) {
 // Many callers share the frames, and none may get enough. So each round doubles the excess.
 void Frames::allow_overdraft(int64_t most) {
   overdraft_ = std::min(std::max<int64_t>(tuning::kMinOverdraftFrames, -vacant_), most);
+  shrink_credits_ = std::min<int64_t>(shrink_credits_, 0);  // They would add to the excess.
   allowed_excess_ = overdraft_ - vacant_;
 }
 

@@ -96,6 +96,7 @@ class Frames {
   void set_spare(int64_t frames);  // How many more such a guest may take beyond its limit.
   // For a guest whose frames are all pinned. Its next faults get frames beyond its limit.
   void allow_overdraft(int64_t most = INT64_MAX);
+  bool has_overdraft() const { return overdraft_ > 0; }
   // How far beyond, at most. Zero once it is within its limit again.
   int64_t allowed_excess() const { return allowed_excess_; }
   void return_frame() { ++vacant_; }

@@ -172,6 +172,7 @@ class Pager::Parts {
 
   // For a large guest this takes a good part of a second, so faults are served meanwhile.
   Task<> rank_adopted(std::vector<PageRange> present) {
+    co_await evictor_.hold_swap_outs([this] { return limit_keeper_->owed(); });
     uint32_t adopted = 0;
     for (const PageRange run : present) {
       for (PageNo page = run.first; page < run.end(); ++page) {

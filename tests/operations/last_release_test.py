@@ -349,6 +349,8 @@ class HostWithoutAPool(UpgradeTest):
             for name in self.names:
                 self.cluster.forget_uptime(name)
             self.start_this_build(*self.names)
+            wait_until(lambda: "it has no pool" in self.cluster.command("status", check=False).stdout, self.cluster.logs)
+            self.cluster.command("host", "trust-disk", 0, "--force")
             self.cluster.wait_healthy()
             with NbdClient(uri) as disk:
                 self.assertTrue(disk.read(0, len(pages)) == pages, "a page is wrong")

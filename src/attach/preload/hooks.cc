@@ -24,6 +24,7 @@
 #include "attach/kvm_cpuid.h"
 #include "attach/preload/blank_target.h"
 #include "attach/preload/bounce.h"
+#include "attach/preload/former_processor.h"
 #include "attach/preload/guest_ram.h"
 #include "attach/preload/monitor_guard.h"
 #include "attach/preload/nesting_guard.h"
@@ -234,6 +235,7 @@ int g_main_context_prepare(void* context, int* priority) {
   thread_local const bool is_main_thread = ::gettid() == ::getpid();
   if (is_main_thread) {
     guard_monitors();
+    leave_out_withheld_feature();
     note_machine_is_made();
   }
   return next(context, priority);

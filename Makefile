@@ -49,7 +49,7 @@ soak: test-programs
 test-all: test-programs
 	@BUILD=$(BUILD) tools/run-tests --all $(ONLY)
 
-test-kernels: test-programs kernels
+test-kernels: test-programs kernels releases
 	@BUILD=$(BUILD) tools/run-tests --kernels $(ONLY)
 
 # Debian's kernels cannot track by accessed bits, so this compiles one that can: see journal/2690.

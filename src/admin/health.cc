@@ -79,7 +79,10 @@ constexpr ProblemKind kGuestCutOff{
 constexpr ProblemKind kGuestPaused{
     "GUEST_PAUSED", "If the VM is at its quota, raise that. Then resume the guest.", true};
 constexpr ProblemKind kPageUnreadable{
-    "PAGE_UNREADABLE", "Mend the disk that holds it. The guest goes on once it reads right.", true};
+    "PAGE_UNREADABLE",
+    "Mend the disk that holds it, or mount the right one if the host has started on another. The "
+    "guest goes on once it reads right.",
+    true};
 constexpr ProblemKind kStalled{"STALLED", "Fix any other problem first; then add what is short.",
                                true};
 constexpr ProblemKind kPoolUnreachable{"POOL_UNREACHABLE",

@@ -402,14 +402,16 @@ bool LinuxGuestMemory::look_for_strays(uint32_t frames) {
 
 // A fill sets its flags and then looks whether this is under way, so one of the two sees the other.
 void LinuxGuestMemory::drop_strays() {
-  guard();
   is_dropping_strays_ = true;
   for (const PageRange run : search_present(memory_)) {
     for_each_part(run, [this](PageRange part) {
       const std::scoped_lock lock(punching_);
       for (PageNo first = part.first, end = first; first < part.end(); first = ++end) {
         while (end < part.end() && !may_be_present(end)) ++end;
-        if (end == first || !check_notes()) continue;
+        // The caller's count may have been early, and this run discarded since the search.
+        const off_t data = end == first ? -1 : ::lseek(memory_.get(), offset_of(first), SEEK_DATA);
+        if (data < 0 || data >= offset_of(end) || !check_notes()) continue;
+        guard();
         if (!are_unseen({first, end - first}))
           return tell_guest_to_stop(filled_by_stranger(first).error());
         punch_hole(memory_, {first, end - first});

@@ -3,6 +3,8 @@
 #include <sys/mman.h>
 
 #include "attach/page_flags.h"
+#include "attach/ram_lease.h"
+#include "host/pager/linux_guest_memory.h"
 #include "host/pager/raw_guest_test.h"
 #include "host/pager/transits.h"
 
@@ -176,6 +178,27 @@ TEST_F(LeasedRam, HasItsUnmappedPagesMappedAgainWithoutTheDaemon) {
   EXPECT_EQ(load.wait_for(30s), std::future_status::ready);
   start_daemon();
   EXPECT_EQ(load.get(), 100 + present);
+}
+
+TEST(DroppingStrays, EndsNoLeaseIfThereAreNone) {
+  if (!PagedMemory::probe() || ::geteuid() != 0) GTEST_SKIP() << "it needs userfaultfd and root";
+  constexpr uint32_t kPages = 64;
+  RawGuest guest(kPages);
+  const Fd leased = make_leasable(Fd(::dup(guest.memory.get())));
+  const RamLease lease(leased, guest.faults);
+  ASSERT_TRUE(has_lease(leased));
+  attach::Request request{guest.hello};
+  for (const int fd : {leased.get(), guest.faults.fd(), guest.pager_state.get()})
+    request.descriptors.emplace_back(::dup(fd));
+  LinuxLoop loop;
+  const Fd socket(::socket(AF_UNIX, SOCK_STREAM, 0));
+  Watch watch(loop, socket.get());
+  const auto memory =
+      LinuxGuestMemory::adopt({socket, watch, [](int64_t) {}, ::getpid()}, std::move(request), {})
+          .value();
+  ASSERT_TRUE(memory->install(3, Bytes(kPageSize, 'x')));
+  memory->drop_strays();
+  EXPECT_TRUE(has_lease(leased));
 }
 
 TEST_F(LeasedRam, IsGuardedBeforeAStrangerCanMapIt) {

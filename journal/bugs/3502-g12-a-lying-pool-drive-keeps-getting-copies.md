@@ -19,6 +19,12 @@ Each probe now also reads back what was just written (`pool/store/read_back.h`):
 
 After three such probes the disk has failed, like one that fails every read: hosts write elsewhere, peers replace its copies, and `status` says POOL_DISK_FAILED. If it recovers, the node checks all of its copies at once. One that has lost new copies must show one of them right again, or be restarted: our first version forgot them once they had been replaced, and so took new copies every minute.
 
+## The attack on the fix
+
+A second independent tester (a model) let a drive drop its writes for only 1.6 s. The node found its newest copy wrong, mended that one, and checked no other. With one more lost drive, 18 to 36 of 200 pages were gone, where a lie of 2.9 s lost none. So one sign of a lie now has every copy checked that arrived since the probe before, or arrives until the next (`.OneThatLosesNewCopiesBrieflyHasThemAllMended`).
+
+A lie that falls wholly between two probes is damage like any other, which only the scrub or a read finds.
+
 ## Test
 
 `FailedDisk.AnIdleOneThatReturnsWrongBytesIsReplaced` and `.OneThatLosesEachNewCopyIsReplaced`. `.OneWhoseStoredCopiesHaveAllRottedHasNotFailed` holds the other side.

@@ -102,6 +102,20 @@ TEST_F(FailedDisk, OneThatLosesEachNewCopyIsReplaced) {
   for (uint64_t stored = 0; stored < count; ++stored) EXPECT_THAT(owner.holders(stored), SizeIs(2));
 }
 
+TEST_F(FailedDisk, OneThatLosesNewCopiesBrieflyHasThemAllMended) {
+  pool.world.run_for(2s);
+  uint64_t count = kSegments;
+  for (const Time end = pool.world.loop.now() + 1600ms; pool.world.loop.now() < end; ++count) {
+    ASSERT_TRUE(owner.put(0, 1, count, kBlockSize));
+    disk.flip_bit(disk.durable().read(0, disk.size()).find(TestOwner::contents(count, kBlockSize)));
+    pool.world.run_for(100ms);
+  }
+  expect_it_to_count_for(5);
+  for (uint64_t lost = kSegments; lost < count; ++lost)
+    EXPECT_TRUE(disk.durable().read(0, disk.size()).contains(TestOwner::contents(lost, kBlockSize)))
+        << lost;
+}
+
 TEST_F(FailedDisk, OneWhoseStoredCopiesHaveAllRottedHasNotFailed) {
   const Bytes image = disk.durable().read(0, disk.size());
   for (uint64_t count = 0; count < kSegments; ++count) {

@@ -5,12 +5,26 @@
 
 namespace tierswap {
 
+// A lie that is too short to fail the disk has spoilt copies all the same, also just after the last
+// probe that saw it.
 Task<bool> ReadBack::finds_lie() {
-  if (failed_with(co_await check_still_there(nvm_, {}, journal_.counter().commits), Code::lost)) {
+  const std::vector<SegmentKey> fresh = store_.take_new();
+  const auto loses_copies = [this] {
+    return wrong_blocks_.size() >= tuning::kWrongNewCopiesOfALyingDisk;
+  };
+  const bool is_stale =
+      failed_with(co_await check_still_there(nvm_, {}, journal_.counter().commits), Code::lost);
+  bool is_in_doubt = is_stale;
+  if (is_stale) {
     std::ignore = journal_.durable();  // A failed node has no other commit to show its recovery.
-    co_return true;
+  } else if (loses_copies()) {
+    co_await review_wrong_blocks();
+  } else if (!fresh.empty()) {
+    is_in_doubt = co_await sample_is_wrong(fresh.back());
   }
-  co_return co_await loses_new_copies();
+  if (std::exchange(was_in_doubt_, is_in_doubt) || is_in_doubt)
+    std::ranges::for_each(fresh, suspect_);
+  co_return is_stale || loses_copies();
 }
 
 void ReadBack::suspect_all() const {
@@ -19,21 +33,18 @@ void ReadBack::suspect_all() const {
 
 // A failed node gets no new copies. It recovers if the scrub can mend one of those blocks before
 // their copies have been replaced, and otherwise by a restart.
-Task<bool> ReadBack::loses_new_copies() {
-  if (wrong_blocks_.size() >= tuning::kWrongNewCopiesOfALyingDisk) {
-    for (const auto& [key, block] : std::map(wrong_blocks_)) {
-      if (co_await read(key, block) == Copy::right) wrong_blocks_.clear();
-    }
-  } else if (const std::optional<SegmentKey> key = store_.take_newest()) {
-    const uint64_t block = ++samples_;
-    const Copy found = co_await read(*key, block);
-    if (found == Copy::right) wrong_blocks_.clear();
-    if (found == Copy::wrong) {
-      wrong_blocks_[*key] = block;
-      suspect_(*key);
-    }
+Task<> ReadBack::review_wrong_blocks() {
+  for (const auto& [key, block] : std::map(wrong_blocks_)) {
+    if (co_await read(key, block) == Copy::right) wrong_blocks_.clear();
   }
-  co_return wrong_blocks_.size() >= tuning::kWrongNewCopiesOfALyingDisk;
+}
+
+Task<bool> ReadBack::sample_is_wrong(SegmentKey newest) {
+  const uint64_t block = ++samples_;
+  const Copy found = co_await read(newest, block);
+  if (found == Copy::right) wrong_blocks_.clear();
+  if (found == Copy::wrong) wrong_blocks_[newest] = block;
+  co_return found == Copy::wrong;
 }
 
 // `block` wraps around. A copy that came with holes has blocks that no disk could return right.

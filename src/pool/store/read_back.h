@@ -22,7 +22,8 @@ class ReadBack {
  private:
   enum class Copy : uint8_t { right, wrong, changed };
 
-  Task<bool> loses_new_copies();
+  Task<bool> sample_is_wrong(SegmentKey newest);
+  Task<> review_wrong_blocks();
   Task<Copy> read(SegmentKey key, uint64_t block);
 
   Nvm& nvm_;
@@ -30,6 +31,7 @@ class ReadBack {
   SegmentStore& store_;
   std::function<void(SegmentKey)> suspect_;
   uint64_t samples_ = 0;
+  bool was_in_doubt_ = false;                    // At the last probe.
   std::map<SegmentKey, uint64_t> wrong_blocks_;  // Of the last new copies in a row that had one.
 };
 

@@ -235,7 +235,7 @@ Task<Result<>> SegmentStore::pack(SegmentKey key, ByteView image, Omissions omit
 
 void SegmentStore::note_changed(SegmentKey key, const StoredSegment& former) {
   if (former.blocks.empty() || former.generation != state_.segments().at(key).generation)
-    newest_ = key;
+    new_.push_back(key);
   release_variants(key, former);
   if (!former.blocks.empty() && !former.is_in_same_place(state_.segments().at(key)))
     release_extents(key.owner, former);

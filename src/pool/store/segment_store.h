@@ -75,8 +75,8 @@ class SegmentStore {
   SignatureSamples& signatures() { return signatures_; }
   pb::Segments list(OwnerId owner, Serial after) const;  // The next few.
   std::optional<SegmentKey> first_after(std::optional<SegmentKey> key) const;
-  // The copy whose addition or refill has last become durable, if one has since the last call.
-  std::optional<SegmentKey> take_newest() { return std::exchange(newest_, {}); }
+  // The copies whose addition or refill has become durable since the last call, in that order.
+  std::vector<SegmentKey> take_new() { return std::exchange(new_, {}); }
 
   // Does not verify the bytes, and never waits for a commit. `corrupt`: the disk cannot read it.
   // The live records of the generation at the call are right. The other bytes may be of a later
@@ -142,7 +142,7 @@ class SegmentStore {
   std::set<SegmentKey> present_;  // Pending or durable, and not being dropped.
   std::multiset<SegmentKey>
       dropping_;  // A replacement may be dropped before the drop that made way.
-  std::optional<SegmentKey> newest_;
+  std::vector<SegmentKey> new_;
   std::set<SegmentKey> changing_;
   std::set<SegmentKey> changing_variants_;
   std::set<ExtentId> inherited_;  // Of copies that are being dropped, by their replacements.

@@ -389,7 +389,7 @@ class UndoneUpgrade(UpgradeTest):
         cluster.kill("host/0")
         cluster.wipe("host/0")
         config = cluster.config("host/0")  # That of an upgraded host has no new settings.
-        config.write_text(re.sub(r"(?m)^(memory|write_budget|nvm_device) = .*$", "", config.read_text()))
+        config.write_text(re.sub(r"(?m)^(memory|write_budget|nvm_device|public_vm_metrics) = .*$", "", config.read_text()))
         cluster.nodes["host/0"]["argv"][0] = self.earlier
         guest.admitted = False
         cluster.restart(*pool, "host/0")

@@ -72,9 +72,8 @@ bool is_ignored(int signal) {
 void watch_all(std::vector<WatchedGuest>& guests, Duration time) {
   sigset_t ends;
   ::sigemptyset(&ends);
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
-    if (!is_ignored(signal)) ::sigaddset(&ends, signal);
-  }
+  for (const int signal : {SIGINT, SIGTERM}) ::sigaddset(&ends, signal);
+  if (!is_ignored(SIGHUP)) ::sigaddset(&ends, SIGHUP);
   ::pthread_sigmask(SIG_BLOCK, &ends, nullptr);
   const std::stop_source stop;
   std::latch watching(std::ssize(guests));

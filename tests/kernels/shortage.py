@@ -17,7 +17,7 @@ class ShortNode(ShortMachineTest):
     def test_a_bound_guest_spills_and_has_its_binding_back_under_the_next_daemon(self) -> None:
         guest = self.boot_guest("web", 256, 160, bound_to=1)
         before = shared_mib_on(0), shared_mib_on(1)
-        other_program = self.leave_on_node(1, 224)
+        other_program = self.leave_on_node(1, 352)
         ballast = shared_mib_on(1)
         guest.fill_all()
         self.assert_all_live(guest)

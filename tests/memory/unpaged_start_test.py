@@ -78,7 +78,8 @@ class BesideABorrower(BareGuestTest):
 
     @needs_root
     def test_a_guest_that_cannot_be_evicted_from_grows_only_into_spare_memory(self) -> None:
-        unpaged = self.start_stock(*HUGE)
+        unpaged = self.start_announced(*HUGE)
+        self.assertEqual(unpaged.failure(), "")
         self.await_repayment()
         self.restart_unable_to_evict()
         reading = in_background(lambda: self.borrower.read(len(self.contents)))

@@ -24,6 +24,7 @@
 #include "host/daemon/tuning.h"
 #include "host/daemon/vm_sockets.h"
 #include "host/pager/housekeeping_cores.h"
+#include "host/pager/reaped_ram.h"
 #include "host/pager/untouched_ram.h"
 #include "launch/client.h"
 #include "registry/registry.h"
@@ -165,6 +166,7 @@ Result<> run_host(const HostConfig& config, const std::filesystem::path& config_
   const auto etcd = EtcdGateway::make(loop, config.node_etcd_options(host_name(config.id)));
   if (!etcd) return fail(etcd);
   ShardThread shard(loop, config, *guests);
+  if (Result<> reaping = ReapedRam::start_reaper(); !reaping) return reaping;
   Ports ports{{loop, config.listen}, {loop, config.metrics}};
   StartKind start = has_run_since_boot(config) ? StartKind::restart : StartKind::first_since_boot;
   if (replaces) {

@@ -65,7 +65,6 @@ class Reaper {
     changed_.wait(lock, [&] { return visited_ != &ram; });
   }
 
- private:
   Result<> start() {
     const std::scoped_lock lock(starting_);
     if (is_running_) return {};
@@ -85,6 +84,7 @@ class Reaper {
     return {};
   }
 
+ private:
   void run() {
     ::pthread_setname_np(::pthread_self(), "reaper");
     const sched_param priority{.sched_priority = kReaperPriority};
@@ -123,6 +123,8 @@ class Reaper {
 };
 
 }  // namespace
+
+Result<> ReapedRam::start_reaper() { return Reaper::of_this_process().start(); }
 
 Result<std::unique_ptr<ReapedRam>> ReapedRam::hold(Fd file, pid_t guest) {
   Fd process(static_cast<int>(::syscall(SYS_pidfd_open, guest, 0)));

@@ -21,6 +21,9 @@ namespace tierswap {
 
 class ReapedRam {
  public:
+  // A daemon calls it as it starts, so that no guest waits for a thread. Otherwise hold() does.
+  static Result<> start_reaper();
+
   // It fails with `unreachable` if the daemon is short of threads or descriptors. A process that
   // the daemon cannot see is not followed.
   static Result<std::unique_ptr<ReapedRam>> hold(Fd file, pid_t guest);

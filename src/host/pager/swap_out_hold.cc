@@ -22,16 +22,16 @@ bool SwapOutHold::must_shrink(uint32_t frames_owed) {
 
 std::vector<PageNo> SwapOutHold::choose_victims() {
   const std::pair now(frames_.held(), frames_.arrivals());
-  const bool has_none_left = std::exchange(at_last_choice_, now) == now;
+  if (std::exchange(at_last_choice_, now) != now) stuck_since_ = loop_.now();
   const uint32_t own_pages = frames_.held() - std::min(frames_.held(), adopted_pages_);
   const bool has_too_few = own_pages < tuning::kMinResidentPages;
-  std::vector<PageNo> victims;
-  if (!has_too_few && !has_none_left) victims = frames_.choose_victims(tuning::kHeldBatchPages);
-  if (victims.empty() && !must_shrink(0)) {
+  if (!has_too_few && loop_.now() < stuck_since_ + tuning::kHeldEvictionPatience)
+    return frames_.choose_victims(tuning::kHeldBatchPages);
+  if (!must_shrink(0)) {
     rare_path<"pager: a guest gets more frames, since its host may be on the wrong disk">();
     frames_.allow_overdraft(tuning::kHeldBatchPages - (has_too_few ? own_pages : 0));
   }
-  return victims;
+  return {};
 }
 
 void SwapOutHold::keep(PageNo page) {

@@ -26,7 +26,7 @@ class SwapOutHold {
   // While it is on. No frame is kept vacant ahead of need, since that would take a page from the
   // guest just as it has come.
   bool is_out_of_frames() const { return frames_.vacant() <= 0 && !frames_.has_overdraft(); }
-  // None if the guest has too few pages that can leave. It then gets more frames instead.
+  // If the guest has too few pages that can leave, it gets more frames instead.
   std::vector<PageNo> choose_victims();
   // As Frames::keep(). But while it is on, only a page's contents show that it has changed.
   void keep(PageNo page);
@@ -41,6 +41,7 @@ class SwapOutHold {
   bool is_on_ = cache_.may_be_on_wrong_disk();
   uint32_t adopted_pages_ = 0;
   std::pair<uint32_t, uint64_t> at_last_choice_;  // The frames held, and the arrivals.
+  Time stuck_since_;                              // Since when those have stayed the same.
 };
 
 }  // namespace tierswap

@@ -148,6 +148,8 @@ constexpr uint32_t kMinOverdraftFrames = 1024;
 // While its host may be on the wrong disk (swap_out_hold.h), a guest that is out of frames gives up
 // so many pages at once, or else gets so many more frames. That is enough for any instruction.
 constexpr uint32_t kHeldBatchPages = 16;
+// It also gets them if no page has left for so long. A pin or a move is over much sooner.
+constexpr Duration kHeldEvictionPatience = 1s;
 // Each restart on that disk may take a batch. A guest that is further above its limit must shrink.
 constexpr uint32_t kMaxHeldExcessFrames = 4 * kHeldBatchPages;
 // How soon a guest notices that the disk has changed. A host may stay unchanged for days.

@@ -240,9 +240,11 @@ hidden byte i; hidden byte is_old; hidden byte kept; hidden byte is_kept_later;
 #define THREE (2 + HAS(DROP_ON_THREE))
 #define CATALOG_ON_THREE (COUNTED(me.set, me.has_catalog) >= THREE && \
   (!IN_DOUBT || COUNTED(me.proposed, me.has_catalog) >= THREE))
+/* A start's own roll call gives it its first lease, and only a later start ends that. */
+#define HAS_LAPSED (me.phase == serving && !me.has_lease && me.epoch <= STARTS)
 #define OWNS_ROOT (OBEYS(ROOT_REFUSES_EARLIER_EPOCHS, root_epoch <= me.epoch) && \
   OBEYS(ROLL_CALL_IN_A_NEW_ERA, me.era == era) && \
-  OBEYS(LAPSED_LEASE_NEEDS_THE_POOL, ERA != 3 || NODES == 0 || me.phase != serving || me.has_lease))
+  OBEYS(LAPSED_LEASE_NEEDS_THE_POOL, ERA != 3 || NODES == 0 || !HAS_LAPSED))
 #define ACCEPTS(n) (n < NODES && !(left & ONE(n)) && \
   OBEYS(WITNESS_REFUSES_EARLIER_EPOCHS, fences[n % (NODES + 1)] <= me.epoch))
 #define ACCEPTING (ACCEPTS(0) | ACCEPTS(1) << 1 | ACCEPTS(2) << 2 | ACCEPTS(3) << 3 | ACCEPTS(4) << 4)
@@ -628,8 +630,9 @@ end:
 #if CUT_SHORT
   STEP(MAY_JUDGE && MAY_START, judge(true))
 #endif
+  /* Where an era shows that etcd has gone back, the other rules must hold without the epoch's. */
   STEP(me.phase == publishing && OWNS_ROOT && !AWAITS_ANNOUNCEMENT &&
-       OBEYS(START_KEEPS_ITS_EPOCH, root_epoch >= me.epoch) &&
+       OBEYS(START_KEEPS_ITS_EPOCH, ERA != 3 || root_epoch >= me.epoch) &&
        OBEYS(CATALOG_BEFORE_SERVING, NODES == 0 || SIZE(me.has_catalog) >= 2),
        write_root(); me.phase = serving)
   od

@@ -89,8 +89,11 @@ TEST_F(UnrecordedName, ButOnePoolNodeIsEnough) {
 }
 
 TEST_F(ForgottenName, NorIfOnlyASilentPoolNodeKnowsIt) {
-  for (PoolServer* node : cluster.pool() | std::views::drop(1))
+  for (PoolServer* node : cluster.pool() | std::views::drop(1)) {
     world.fabric.cut(host(0).computer().port, node->computer().port);
+    world.fabric.cut(cluster.pool()[0]->computer().port, node->computer().port);
+    world.fabric.cut(node->computer().port, cluster.pool()[0]->computer().port);
+  }
   host(0).computer().etcd.cut_off = false;
   world.run_for(20s);
   cluster.order_vm(host(0), 16, Activity::rest, "unheard");

@@ -25,3 +25,9 @@ A head whose number was damaged upwards in etcd keeps later ones out of the jour
 ## Cost
 
 With an external etcd, any dead pool node now holds up a host's reboot, and not only one of its witnesses: [K19](1319-k19-one-dead-witness-beside-an-external-etcd.md). Release 0.2.0 refuses any disk that this release has opened. A pool node makes at most one more commit a second, with up to 256 bytes for each busy host whose witness it is not.
+
+## U2: A write that no node has seen
+
+The simulator repeats it. The whole pool is down, so only an external etcd records a write. The host then reboots onto an old disk, etcd is restored unannounced, and a swap disk reads the old page. Without the reboot, the rollback marker exposes the disk.
+
+Every machine then has just the bytes that it would have without that write, so no start can tell. The only remedy is that an external etcd never stands in for the pool, which would refuse every write while the pool is away. It stays the fault model's second exception.

@@ -26,7 +26,7 @@ QEMU logs a warning for each dependent feature. A model that names the feature b
 
 ## What is left
 
-An earlier release's guest is not known as one if its model implies all of its dependent features, as a custom `EPYC-Rome` with only `svm` added does. By reading, it cannot migrate or be restored until it has booted again.
+By reading: under libvirt 9.10 or later, an earlier release's guest with a custom Intel model is not known as one if that model implies all of its `vmx-*` features. It then cannot migrate or be restored until it has booted again. The launcher knows the AMD models that imply `npt`. Only a unit test shows that: one run with `EPYC-Rome` had not ended after seven minutes on an overloaded machine.
 
 ## What failed
 

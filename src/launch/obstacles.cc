@@ -44,6 +44,12 @@ bool depends_on(const std::string& feature, const std::string& other) {
   return other == "svm" ? kOfSvm.contains(feature) : feature.starts_with("vmx-");
 }
 
+// libvirt's record names `npt` for these only if that is off.
+bool implies_npt(const std::string& model) {
+  return std::ranges::any_of(std::array{"EPYC-Rome", "EPYC-Milan", "EPYC-Genoa", "EPYC-Turin"},
+                             [&](const char* family) { return model.starts_with(family); });
+}
+
 }  // namespace
 
 std::optional<QemuCommand::Obstacle> QemuCommand::find_hazard() const {
@@ -194,10 +200,11 @@ Nesting QemuCommand::nesting(const std::string& feature) const {
   if (cpu.contains("+" + feature) || (cpu.contains(feature) && is_on(cpu[feature])))
     return starter() == Starter::libvirt && !is_hosts ? Nesting::in_a_model : Nesting::demanded;
   if (is_hosts) return cpu.contains(feature) ? Nesting::none : Nesting::as_the_host;
+  if (implies_npt(cpu["model"]) && cpu.contains("svm")) cpu.try_emplace("npt", "on");
   const bool keeps_dependents = std::ranges::any_of(
       cpu, [&](const auto& each) { return depends_on(each.first, feature) && is_on(each.second); });
-  return keeps_dependents && starter() == Starter::libvirt && is_incoming() ? Nesting::withheld
-                                                                            : Nesting::none;
+  return keeps_dependents && starter() == Starter::libvirt && start().resumes() ? Nesting::withheld
+                                                                                : Nesting::none;
 }
 
 void QemuCommand::add_cpu_flag(const std::string& flag) {

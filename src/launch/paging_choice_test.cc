@@ -63,6 +63,16 @@ TEST(PagingChoice, ADomainThatAnEarlierReleasePagedGetsTheSameProcessor) {
   EXPECT_EQ(withheld({"-cpu", "Skylake-Server,vmx=off,vmx-ept=on"}), "");
 }
 
+TEST(PagingChoice, SoDoesOneWhoseModelImpliesTheDependentFeatures) {
+  const auto withheld = [](const char* cpu) {
+    return choose_paging(of_libvirt({"-cpu", cpu, "-loadvm", "a"}), Wish::none, {"svm"})
+        ->withheld_feature;
+  };
+  EXPECT_EQ(withheld("EPYC-Rome,svm=off"), "svm");
+  EXPECT_EQ(withheld("EPYC-Rome,svm=off,npt=off,nrip-save=off"), "");
+  EXPECT_EQ(withheld("EPYC,svm=off"), "");
+}
+
 TEST(PagingChoice, OnlyWhatKvmOffersCounts) {
   EXPECT_EQ(on_amd(by_hand({"-cpu", "max", "-loadvm", "a"}), Wish::insists), "paged");
   EXPECT_EQ(outcome(choose_paging(of_proxmox({"-cpu", "host,+svm"}), Wish::none, {})), "paged");

@@ -34,3 +34,5 @@ Outside libvirt, QEMU stands still for one call to the daemon each second of a m
 ## What is left
 
 Without `return-path` a source ends on its own word. A drive that is lost after the last check, up to a second before the end, is then a lost drive like any other. A swap disk that misses a write in the last 50 ms still gets its guest killed at the resume, if its manager has turned events off and ignores the mirror's error.
+
+By reading: no target can see that a mirror was given up at its source. A mirror that may unmap writes zeros everywhere first, and the copy then counts as complete. So only the manager can wait for the mirror, as libvirt does, and the manual allows such a migration only under libvirt.

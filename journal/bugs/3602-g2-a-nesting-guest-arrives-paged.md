@@ -31,4 +31,4 @@ As the last guard, the library ends a QEMU that gives a processor `EFER.SVME` or
 
 ## What is left
 
-A paged copy with both the name and the UUID of an unpaged guest still passes for its source. The guard then fails the migration if the feature is in use, which saves the guest only with `return-path`. A guest that has yet to use the feature loses it.
+**N3608 is open,** and its test is expected to fail. A paged copy with both the name and the UUID of an unpaged guest still passes for its source. The guard then fails the migration if the feature is in use, which saves the guest only with `return-path`. A guest that has yet to use the feature loses it. Left to try: have every host say whether an unpaged QEMU has that UUID. That would still miss a source without a daemon.

@@ -16,7 +16,7 @@ The target hears every host that it has asked, for up to 5 s. If two disagree on
 
 ## Test
 
-Both tests of `false_source_test` fail without the fix.
+The first two tests of `false_source_test` fail without the fix.
 
 ## Cost
 
@@ -25,7 +25,7 @@ A migration starts 5 s later if a silent host has a VM of the guest's name. So d
 ## What is left
 
 - The stranger can still make a guest lose the limits that were changed while it ran, and read its hot pages.
-- The stranger's answer stands if it is the only one. That is so if the true source's daemon is silent, or has no VM of that name: the guest is unpaged there, or is being renamed.
+- **N3609 is open,** and its test is expected to fail. The stranger's answer stands if it is the only one. That is so if the true source's daemon is silent, or has no VM of that name: the guest is unpaged there, or is being renamed.
 
 ## What failed
 

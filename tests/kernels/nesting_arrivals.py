@@ -8,6 +8,7 @@ from pathlib import Path
 
 from tests.harness.bare_guests import RESUMING, UUID, BareGuestTest, Domain
 from tests.harness.idle_qemu import QEMU
+from tests.harness.known_bugs import known_bug
 from tests.harness.processes import run, wait_until
 from tests.harness.switched_root import switched_root
 
@@ -72,6 +73,7 @@ class NestingArrivals(BareGuestTest):
             without_device.callback(os.rename, "/dev/hidden", "/dev/userfaultfd")
             source = self.start([*AS_NOBODY, self.switched])
             self.assertEqual(source.paged_bytes(), 0)
+        self.assertIn("userfaultfd", Path(f"/proc/{source.pid()}/environ").read_text().partition("WHY_UNPAGED=")[2].partition("\0")[0])
         self.assert_arrives_unpaged(source)
 
     def test_with_a_processor_that_declines_only_vmx(self) -> None:
@@ -79,6 +81,11 @@ class NestingArrivals(BareGuestTest):
 
     def test_beside_a_paged_copy_of_another_name(self) -> None:
         self.assertGreater(self.start([self.switched], name="copy").paged_bytes(), 0)
+        self.assert_arrives_unpaged(self.start([QEMU]))
+
+    @known_bug("N3608", "'failed' != 'completed'")
+    def test_beside_a_paged_copy_of_the_same_name(self) -> None:
+        self.assertGreater(self.start([self.switched]).paged_bytes(), 0)
         self.assert_arrives_unpaged(self.start([QEMU]))
 
     def test_run_refuses_it_and_a_snapshot(self) -> None:

@@ -4,6 +4,7 @@ import signal
 import unittest
 
 from tests.harness.bare_guests import MIB, RESUMING, UUID, BareGuestTest
+from tests.harness.known_bugs import known_bug
 from tests.harness.processes import wait_until
 
 STRANGERS = {"RESIDENT": "4MiB", "MAX": "4MiB", "WEIGHT": "0.5"}
@@ -34,6 +35,16 @@ class FalseSource(BareGuestTest):
         self.boot("another", *UUID, host=0, **STRANGERS)
         self.boot("renamed", *UUID, *RESUMING, host=1, RESIDENT="40MiB")
         self.assert_has_its_own_limits("renamed@1")
+
+    @known_bug("N3609", r", 0\.5\) != ")
+    def test_if_the_true_source_has_no_vm(self) -> None:
+        self.start_cluster(hosts=3, pool_nodes=0, host_nvm="128MiB")
+        self.boot("web", *UUID, RESIDENT="40MiB")
+        self.cluster.command("vm", "unpage", "web@0")
+        wait_until(lambda: not self.cluster.served_vms(), "its VM to be removed")
+        self.boot("web", *UUID, host=2, **STRANGERS)
+        self.boot("web", *UUID, *RESUMING, host=1, RESIDENT="40MiB")
+        self.assert_has_its_own_limits("web@1")
 
 
 if __name__ == "__main__":

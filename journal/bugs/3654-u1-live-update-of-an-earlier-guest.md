@@ -1,0 +1,34 @@
+# U1: A live update destroys a guest that release 0.3.0 started
+
+Known since [N2440](2440-n2440-a-live-update-gives-a-guest-blank-ram.md), which an independent tester (a model) found.
+
+## How it showed
+
+The library of 0.3.0 lets QEMU's `cpr-exec` through, and a guest keeps its library through an upgrade. The next QEMU loaded the new library, which ended it. No fault was needed.
+
+## Cause
+
+The exec closes the guest's descriptors, so the daemon took it for an exit, and freed its pages. N2440 said that the RAM is gone before any new code runs. That was wrong: the daemon still has the file, and the notes.
+
+## Fix
+
+At a hang-up, the daemon looks for QEMU's variable `QEMU_CPR_EXEC_STATE` in the process. If that is new, it keeps the RAM's file, a copy of the notes and the swapped-out pages for as long as the process lives. The next library asks for them by connecting without a hello, and then attaches as after a restart of the daemon.
+
+## What is left
+
+In these cases the guest still ends, with a message. None runs on wrong memory.
+
+| Case | Why |
+|---|---|
+| The daemon is down at the exec, or `vm unpage` has released the guest | Nobody else has the RAM's file, so Linux frees it |
+| The RAM is in several blocks | They lie end to end in the order of their mapping, and the old library has not noted which is which |
+| A DIMM was plugged in | It has a VM of its own, and the next QEMU maps it as an ordinary block. A first version lacked this check, and did not end such a guest |
+| A prefetch lands during the exec | The install does nothing, and the pager then counts the page as resident. The daemon sees that its flags and the file disagree. This was only read |
+
+## Test
+
+`earlier_live_update_test` starts a guest under 0.3.0, and upgrades the daemon and the library. A small program does what QEMU does; it fails without the fix. With QEMU 11.1 first in `PATH`, Linux goes through the real `cpr-exec` and a crash of the daemon, and checks its words after each. Another test has a successor die without attaching, which must free the RAM and the pages. The case of the absent daemon is expected to fail.
+
+## Cost
+
+About 200 lines that only guests of 0.3.0 need. For a guest whose RAM has no [lease](../3501-what-minor-faults-cost.md), as under every earlier release, the daemon reads `/proc/PID/environ` as it attaches and as it hangs up. That needs the right to trace it, and may wait for a lock of that process.

@@ -207,7 +207,9 @@ class Load:
                     guest.set_storming(self.storms[vm.host] > 0)
             if guest:
                 if not self.plan.get("sharing", "all"):  # It would borrow all that it needs, and never be paged.
-                    self.cluster.command("host", "set", host.number, "--memory-cap", f"{5 * resident}KiB", "--no-wait", record=False)
+                    cap = "host", "set", host.number, "--memory-cap", f"{5 * resident}KiB", "--no-wait"
+                    while self.running and guest.running() and self.cluster.command(*cap, record=False)["code"] != 0:
+                        time.sleep(1)
                 self.outlive(vm, guest, rng)
             time.sleep(0.5)
 

@@ -50,7 +50,8 @@ class Removal(unittest.TestCase):
         shutil.copytree(self.cluster.dir / "keys", self.root / "etc/tierswap/keys")
         done = self.dpkg("--purge", "tierswap")
         self.assertEqual(done.returncode, 0, done.stderr)
-        self.assertCountEqual(re.findall(r"\S+\.service", (self.mock / "stopped").read_text()), [unit.name for unit in ROOT.glob("packaging/*.service")])
+        self.assertCountEqual(re.findall(r"\S+", (self.mock / "stopped").read_text()),
+                              [*(unit.name for unit in ROOT.glob("packaging/*.service")), "tierswap-stop-order@*"])
         self.assertTrue((self.root / "etc/tierswap/host.secret").exists())
 
 

@@ -27,3 +27,5 @@ One compare-and-swap and one store for each install and each punch.
 ## What is left
 
 A wrong guess now takes a daemon that is killed within the very system call that installs the page, a guest that clears it and then has it unmapped, and a scan before the next daemon attaches.
+
+A daemon of 0.4.0 notes no transits. If one is killed within an install, and a scan follows before the upgrade, that stray passes for the guest's own page. That is G1 as that release has it, and an independent reviewer (a model) pointed it out.

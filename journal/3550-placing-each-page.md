@@ -11,7 +11,7 @@ Guests get memory from the machine and from each limited cgroup, after everythin
 - **A node is roomy** while it has the reserve of loans, 128 MiB and a sixteenth, or half of the machine's average. The best node always has that. Without the second half, no binding would hold on a host that is fully sold.
 - **Each fill** binds its thread to the roomy nodes that the guest wishes for, or else to any roomy ones. Within 32 MiB and a 64th of full it only prefers them. A reading lasts 50 ms or 8 MiB.
 - **A file's policy** comes before a thread's, so it has to go. It stays while every node is ample, or while it is strict and its own nodes are. Otherwise the daemon moves it, for the 2 MiB that it is filling, to the page of notes with those pages' versions. Linux keeps a policy for each range of a memfd, so the wish outlives the daemon.
-- **Unpaged guests** are measured every second from `/proc/PID/maps`. What they have yet to touch is kept from loans in the machine and in their cgroups. If it is bound, it also counts as used on those nodes, and loans are called in while it does not fit there.
+- **Unpaged guests** are measured every second from `/proc/PID/maps`. What they have yet to touch is kept from loans in the machine and in their cgroups. If it is bound, it also counts as used on those nodes, unless that would push pages onto a node that is really short. While it does not fit there, loans are called in, and paged guests' pages are moved off with `move_pages`.
 - **A reading that fails,** or a census over 5 s old, lends nothing new and promises a running guest nothing more.
 
 ## Options
@@ -32,6 +32,14 @@ Guests get memory from the machine and from each limited cgroup, after everythin
 - **Loans** could be as large as the pool's room, and the pool may be away when they are due. They now fit local NVM. A host whose NVM is full lends none of the machine's memory.
 - **A daemon that cannot find pins** let guests grow to their whole RAM. They now grow only into what nobody holds or was promised, and then wait. Waiting at the limit itself would freeze guests on an empty machine.
 
+## What a tester found
+
+An independent tester (a model) had guests killed in three ways by the first version.
+
+- **A plugged DIMM's binding** was missed, since bindings came from the command line. Once a QEMU's mappings differ from that, `numa_maps` is read. It walks page tables, so that happens only twice for each change.
+- **An idle, bound, unpaged guest** made its node look full, so another node was the only roomy one until it had nothing left. A node must now be roomy as it really is, too.
+- **Repaid loans freed the wrong node.** The coldest pages lay on the guests' own node, and the spilled ones stayed as entitlement. Hence the moves.
+
 ## What it costs
 
 - A binding gives way, and spilled pages come back only by swapping. A guest is no longer refused for its node.
@@ -41,6 +49,6 @@ Guests get memory from the machine and from each limited cgroup, after everythin
 
 ## What is left
 
-- Entitlements that already lie on a node are not moved for a bound, unpaged guest that starts later.
-- Not counted: virtio-mem, a plugged DIMM's own binding, and pages that KSM has merged. Under another `sharing` there is no census.
+- A page is not moved off a node if its guest has it unmapped, or has a cpuset without another node.
+- Not counted: virtio-mem, and pages that KSM has merged. Under another `sharing` there is no census.
 - The DRAM tier's pages are not placed, and can use a node's reserve as any program's can.

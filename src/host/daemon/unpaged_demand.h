@@ -8,7 +8,7 @@
 #include <map>
 
 #include "host/daemon/qemu_census.h"
-#include "host/pager/untouched_ram.h"
+#include "host/daemon/unpaged_ram.h"
 #include "host/swap/client_process.h"
 
 namespace tierswap {
@@ -32,6 +32,15 @@ class UnpagedDemand {
     uint64_t least_owed_bytes = UINT64_MAX;
   };
 
+  struct Measured {
+    uint64_t announced_bytes = 0;
+    KnownBindings known;
+    UntouchedRam ram;
+  };
+  using Guests = std::map<pid_t, Measured>;
+
+  static Result<Guests> measure_again(const Guests& guests);
+  uint64_t bytes_to_move_for(const Start& start, const pb::ShardStatus& shard) const;
   bool fits_as_it_is(const Start& start) const;
   void publish() const;
   Task<Result<>> measure_all();
@@ -40,7 +49,7 @@ class UnpagedDemand {
   Loop& loop_;
   QemuCensus& census_;
   std::map<pid_t, Start> starts_;
-  std::map<pid_t, UntouchedRam> measured_;
+  Guests measured_;
   Time expiry_ = Time::min();  // Of those measurements.
   Scope tasks_;
 };

@@ -24,6 +24,7 @@ constexpr uint64_t kSmallestDimmBytes = 128 * kMiB;
 // would walk a page table.
 constexpr size_t kPolicyBytes = 48;
 
+using Regions = decltype(KnownBindings::regions);
 using FileSystems = std::map<dev_t, std::string>;  // Their types.
 
 // Memfds and anonymous shared memory have a tmpfs that is mounted nowhere.
@@ -52,7 +53,6 @@ Result<FileSystems> file_systems_of(const fs::path& process) {
 struct Region {
   explicit Region(const std::string& line) {
     std::istringstream fields(line);
-    uint64_t first = 0;
     uint64_t offset = 0;
     unsigned major = 0;
     unsigned minor = 0;
@@ -70,6 +70,7 @@ struct Region {
     return type->second == "tmpfs" || (access.ends_with('p') && type->second != "hugetlbfs");
   }
 
+  uint64_t first = 0;
   uint64_t bytes = 0;
   std::string access;
   dev_t device = 0;
@@ -87,22 +88,22 @@ std::multiset<uint64_t> blocks_left_out(const launch::QemuCommand& command) {
   return sizes;
 }
 
-Result<uint64_t> mapped_ram_of(const fs::path& process, const launch::QemuCommand& command) {
+Result<Regions> mapped_ram_of(const fs::path& process, const launch::QemuCommand& command) {
   const Result<std::string> maps = read_kernel_file(process / "maps");
   const Result<FileSystems> types = maps ? file_systems_of(process) : fail(maps);
   if (!types) return fail(types);
   const std::vector<preload::Block> blocks = command.memory_blocks();
   std::multiset<uint64_t> left_out = blocks_left_out(command);
-  uint64_t bytes = 0;
+  Regions ram;
   std::istringstream lines(*maps);
   for (std::string line; std::getline(lines, line);) {
     const Region region(line);
     const bool may_be_ram = region.bytes >= kSmallestDimmBytes ||
                             std::ranges::count(blocks, region.bytes, &preload::Block::bytes) > 0;
     if (!may_be_ram || !region.takes_memory(*types) || line.contains("/memfd:tcg-jit")) continue;
-    if (left_out.extract(region.bytes).empty()) bytes += region.bytes;
+    if (left_out.extract(region.bytes).empty()) ram[region.first] = region.bytes;
   }
-  return bytes;
+  return ram;
 }
 
 Result<uint64_t> touched_by(const fs::path& process) {
@@ -122,23 +123,50 @@ Result<NodeSet> nodes_confining(const fs::path& process) {
   return policy.starts_with("bind") ? parse_nodes(policy) : *cpuset;
 }
 
-// Nothing cheap says which block has been touched, so each may have all that is untouched.
-Result<> add_bindings(const fs::path& process, const launch::QemuCommand& command, int64_t pages,
-                      UntouchedRam& ram) {
-  const Result<NodeSet> own_nodes = nodes_confining(process);
-  if (!own_nodes) return fail(own_nodes);
-  const NodeSet all = nodes_allowed_here();
-  const auto add = [&](const NodeSet& nodes, int64_t bound) {
-    if (nodes.any() && (all & ~nodes).any() && bound > 0 && ram.pages > 0)
-      ram.bindings.push_back({nodes, std::min(bound, ram.pages)});
-  };
-  for (const auto& [bytes, nodes] : command.bound_blocks()) {
-    const int64_t bound = std::min(static_cast<int64_t>(bytes / kPageSize), pages);
-    add(parse_nodes(nodes), bound);
-    pages -= bound;
+using BoundBlocks = std::vector<std::pair<uint64_t, NodeSet>>;
+
+BoundBlocks bound_by_options(const launch::QemuCommand& command) {
+  BoundBlocks blocks;
+  for (const auto& [bytes, nodes] : command.bound_blocks())
+    blocks.emplace_back(bytes, parse_nodes(nodes));
+  return blocks;
+}
+
+// For a QEMU with memory that was plugged in, of which its options say nothing.
+Result<BoundBlocks> bound_in_kernel(const fs::path& process, const Regions& regions,
+                                    KnownBindings& known) {
+  if (regions != known.regions || !known.is_confirmed) {
+    const Result<std::string> maps = read_kernel_file(process / "numa_maps");
+    if (!maps) return fail(maps);
+    known = {.regions = regions, .is_confirmed = regions == known.regions};
+    std::istringstream lines(*maps);
+    for (std::string line; std::getline(lines, line);) {
+      uint64_t address = 0;
+      std::string policy;
+      std::istringstream(line) >> std::hex >> address >> policy;
+      if (regions.contains(address) && policy.starts_with("bind"))
+        known.nodes[address] = parse_nodes(policy);
+    }
   }
-  add(*own_nodes, pages);
-  return {};
+  BoundBlocks blocks;
+  for (const auto& [address, nodes] : known.nodes) blocks.emplace_back(regions.at(address), nodes);
+  return blocks;
+}
+
+// Nothing cheap says which block has been touched, so each may have all that is untouched. The rest
+// of the RAM lies on the process's own nodes.
+void add_bindings(const BoundBlocks& blocks, const NodeSet& own_nodes, uint64_t ram_bytes,
+                  UntouchedRam& ram) {
+  const NodeSet all = nodes_allowed_here();
+  const auto add = [&](const NodeSet& nodes, uint64_t bytes) {
+    const int64_t pages = std::min(static_cast<int64_t>(bytes / kPageSize), ram.pages);
+    if (nodes.any() && (all & ~nodes).any() && pages > 0) ram.bindings.push_back({nodes, pages});
+  };
+  for (const auto& [bytes, nodes] : blocks) {
+    add(nodes, std::min(bytes, ram_bytes));
+    ram_bytes -= std::min(bytes, ram_bytes);
+  }
+  add(own_nodes, ram_bytes);
 }
 
 }  // namespace
@@ -159,21 +187,27 @@ NodeSet parse_nodes(std::string_view text) {
 }
 
 Result<UntouchedRam> measure_unpaged_ram(pid_t process, uint64_t announced_bytes,
-                                         const fs::path& root) {
+                                         KnownBindings& known, const fs::path& root) {
   const fs::path folder = root / "proc" / std::to_string(process);
   const Result<launch::QemuCommand> command = command_of(folder);
   const Result<uint64_t> touched = command ? touched_by(folder) : fail(command);
-  const Result<uint64_t> mapped = touched ? mapped_ram_of(folder, *command) : touched;
-  if (!mapped) return fail(mapped);
+  const Result<Regions> regions = touched ? mapped_ram_of(folder, *command) : fail(touched);
+  if (!regions) return fail(regions);
+  uint64_t mapped = 0;
+  for (const auto& [address, bytes] : *regions) mapped += bytes;
   const Result<fs::path> cgroup = memory_cgroup_of(process, root);
   if (failed_with(cgroup, Code::io)) return fail(cgroup);
-  const uint64_t bytes = std::min(std::max(*mapped, announced_bytes), kMaxVmBytes);
+  const uint64_t bytes = std::min(std::max(mapped, announced_bytes), kMaxVmBytes);
   UntouchedRam ram{.pages = static_cast<int64_t>((bytes - std::min(bytes, *touched)) / kPageSize),
                    .cgroup = cgroup.value_or(fs::path())};
-  if (nodes_allowed_here().count() <= 1) return ram;
-  const Result<> added =
-      add_bindings(folder, *command, static_cast<int64_t>(bytes / kPageSize), ram);
-  if (!added) return fail(added);
+  if (nodes_allowed_here().count() <= 1 || ram.pages == 0) return ram;
+  const Result<NodeSet> own_nodes = nodes_confining(folder);
+  if (!own_nodes) return fail(own_nodes);
+  const bool is_as_started = mapped < announced_bytes || mapped == command->ram_bytes();
+  const Result<BoundBlocks> blocks =
+      is_as_started ? bound_by_options(*command) : bound_in_kernel(folder, *regions, known);
+  if (!blocks) return fail(blocks);
+  add_bindings(*blocks, *own_nodes, bytes, ram);
   return ram;
 }
 

@@ -40,7 +40,8 @@ class UnpagedRamTest : public testing::Test {
     return measure(announced_mib).value().pages * int64_t{kPageSize} / int64_t{kMiB};
   }
   Result<UntouchedRam> measure(uint64_t announced_mib = 0) {
-    return measure_unpaged_ram(7, announced_mib * kMiB, root_ / "");
+    KnownBindings known;
+    return measure_unpaged_ram(7, announced_mib * kMiB, known, root_ / "");
   }
 
   ScratchFolder root_;

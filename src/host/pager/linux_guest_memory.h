@@ -114,6 +114,8 @@ class LinuxGuestMemory final : public GuestMemory {
   void set_limits(ResidentLimits limits);
   bool has_attached_before() const { return has_attached_before_; }
   pid_t process() const;
+  uint64_t address() const { return faults_.address(); }  // In that process.
+  PagePlacer* placer() { return placer_ ? &*placer_ : nullptr; }
   uint64_t spilled_pages() const { return placer_ ? placer_->spilled_pages() : 0; }
 
  private:

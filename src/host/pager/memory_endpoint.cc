@@ -15,6 +15,7 @@
 #include "host/pager/hot_pages.h"
 #include "host/pager/kept_ram.h"
 #include "host/pager/linux_guest_memory.h"
+#include "host/pager/node_clearer.h"
 #include "host/pager/pager.h"
 #include "host/pager/released_ram.h"
 #include "host/pager/stopped_guest.h"
@@ -229,6 +230,7 @@ class Endpoint final : public MemoryEndpoint {
     ::unlink(hot_pages_path(path_).c_str());
     Scope watching;
     watching.spawn(await_hang_up(guest, link.watch));
+    watching.spawn(clear_overbooked_nodes(loop_, memory));
     follow_order(guest);
     while (!guest.has_hung_up && (!guest.has_all_pages || changing_limits_))
       co_await changed_.wait();

@@ -15,6 +15,29 @@ constexpr int64_t kPagesPerNodeReading = 8 * kMiB / kPageSize;
 
 bool is_within(const NodeSet& some, const NodeSet& all) { return (some & ~all).none(); }
 
+enum class Awaited : uint8_t { ignored, counts };
+
+// A fixed reserve alone would void every binding of a host that is fully sold. So it is also enough
+// to have half of the machine's average, as the best node must.
+NodeSet roomy_among(const NodeMemories& nodes, Awaited awaited) {
+  const auto unclaimed = [&](const MachineMemory& node) {
+    return std::max<int64_t>(node.available - (awaited == Awaited::counts ? node.awaited : 0), 0);
+  };
+  double machine_unclaimed = 0;
+  double machine_total = 0;
+  for (const auto& [node, memory] : nodes) {
+    machine_unclaimed += static_cast<double>(unclaimed(memory));
+    machine_total += static_cast<double>(memory.total);
+  }
+  NodeSet roomy;
+  for (const auto& [node, memory] : nodes) {
+    const MachineMemory left{.total = memory.total, .available = unclaimed(memory)};
+    const double share = machine_unclaimed * static_cast<double>(memory.total) / machine_total;
+    roomy[node] = left.room_for_loans() > 0 || static_cast<double>(left.available) >= share / 2;
+  }
+  return roomy;
+}
+
 // Nothing is known to be short, and nothing to be safe.
 NodeRoom unknown_room() { return {nodes_allowed_here(), nodes_allowed_here(), {}}; }
 
@@ -35,33 +58,20 @@ Shared& shared() {
 }  // namespace
 
 Result<NodeMemories> read_allowed_nodes() {
-  const NodeSet allowed = nodes_allowed_here();
-  std::vector<int> nodes;
-  for (int node = 0; nodes.size() < allowed.count(); ++node) {
-    if (allowed[node]) nodes.push_back(node);
-  }
-  return read_node_memory(nodes);
+  return read_node_memory(nodes_in(nodes_allowed_here()));
 }
 
-// A fixed reserve alone would void every binding of a host that is fully sold. So it is also enough
-// to have half of the machine's average, as the best node must.
+// What is awaited may never be touched, so it pushes no page onto a node that is really short.
 NodeRoom NodeRoom::of(const NodeMemories& nodes) {
-  const auto unclaimed = [](const MachineMemory& node) {
-    return static_cast<double>(std::max<int64_t>(node.available - node.awaited, 0));
-  };
-  double machine_unclaimed = 0;
-  double machine_total = 0;
-  for (const auto& [node, memory] : nodes) {
-    machine_unclaimed += unclaimed(memory);
-    machine_total += static_cast<double>(memory.total);
-  }
   NodeRoom room;
   for (const auto& [node, memory] : nodes) {
-    const double share = machine_unclaimed * static_cast<double>(memory.total) / machine_total;
     room.all[node] = true;
-    room.roomy[node] = memory.room_for_loans() > 0 || unclaimed(memory) >= share / 2;
     room.safe[node] = memory.room() > 0;
+    room.overbooked[node] = memory.awaited > std::max<int64_t>(memory.room(), 0);
   }
+  const NodeSet today = roomy_among(nodes, Awaited::ignored);
+  const NodeSet lastingly = today & roomy_among(nodes, Awaited::counts);
+  room.roomy = lastingly.any() ? lastingly : today;
   return room;
 }
 

@@ -35,8 +35,9 @@ struct NodeRoom {
   bool is_ample() const { return (roomy & safe) == all; }
 
   NodeSet all;
-  NodeSet roomy;  // There always is one.
-  NodeSet safe;   // So far from full that to insist on them gets nothing killed.
+  NodeSet roomy;       // There always is one.
+  NodeSet safe;        // So far from full that to insist on them gets nothing killed.
+  NodeSet overbooked;  // What is awaited there does not fit.
 };
 
 }  // namespace tierswap

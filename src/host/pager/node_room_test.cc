@@ -102,6 +102,18 @@ TEST(NodeRoomTest, LoansLeaveABoundUnpagedGuestsRamOnItsNodes) {
   }
 }
 
+TEST(NodeRoomTest, AnIdleUnpagedGuestCostsNoOtherNodeItsReserve) {
+  for (uint32_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomMachine machine(seed);
+    machine.nodes[0].awaited = machine.nodes[0].total;
+    while (machine.whole().room() > kStep && !HasFailure()) {
+      const MachineMemory& node = machine.take_step(machine.pick_policy());
+      ASSERT_GE(node.available, node.total / 128 - kStep);
+    }
+  }
+}
+
 TEST(NodeRoomTest, ABindingHoldsOnAHostThatIsFullEverywhere) {
   const MachineMemory node{.total = 160 * kPagesPerGiB, .available = 4 * kPagesPerGiB};
   ASSERT_LT(node.room_for_loans(), 0);

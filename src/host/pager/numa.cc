@@ -4,6 +4,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/deferred.h"
 #include "io/linux/fd.h"
 
@@ -23,7 +25,23 @@ bool move_no_pages(const int* nodes) {
   return ::syscall(SYS_move_pages, 0, 0L, nullptr, nodes, nullptr, 0) == 0;
 }
 
+// Returns each page's node afterwards, or a negative number. To Linux, process 0 is the caller.
+std::vector<int> move_pages_of(pid_t process, const std::vector<uint64_t>& pages, const int* to) {
+  std::vector<int> places(pages.size(), -1);
+  if (process > 0)
+    ::syscall(SYS_move_pages, process, pages.size(), pages.data(), to, places.data(), MPOL_MF_MOVE);
+  return places;
+}
+
 }  // namespace
+
+std::vector<int> nodes_in(const NodeSet& set) {
+  std::vector<int> nodes;
+  for (int node = 0; nodes.size() < set.count(); ++node) {
+    if (set[node]) nodes.push_back(node);
+  }
+  return nodes;
+}
 
 NodeSet nodes_allowed_here() {
   NodeSet nodes;
@@ -57,6 +75,21 @@ Result<> set_file_policy(std::span<char> bytes, const NodePolicy& policy) {
   if ((policy.kind != NodePolicy::Kind::none || set({NodePolicy::Kind::local})) && set(policy))
     return {};
   return fail_errno("cannot change a NUMA policy");
+}
+
+std::vector<uint64_t> pages_on_nodes(pid_t process, const std::vector<uint64_t>& pages,
+                                     const NodeSet& nodes) {
+  const std::vector<int> places = move_pages_of(process, pages, nullptr);
+  std::vector<uint64_t> found;
+  for (size_t i = 0; i < pages.size(); ++i) {
+    if (places[i] >= 0 && nodes[places[i]]) found.push_back(pages[i]);
+  }
+  return found;
+}
+
+size_t move_to_node(pid_t process, const std::vector<uint64_t>& pages, int node) {
+  const std::vector<int> targets(pages.size(), node);
+  return std::ranges::count(move_pages_of(process, pages, targets.data()), node);
 }
 
 bool can_drain_every_core() { return move_no_pages(nullptr); }

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <linux/mempolicy.h>
+#include <sys/types.h>
 
 #include <bitset>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "base/result.h"
 
@@ -15,6 +17,8 @@ using NodeSet = std::bitset<1024>;  // As many as Linux can have.
 
 // Empty for a node that is not known.
 inline NodeSet only(int node) { return node < 0 ? NodeSet() : NodeSet().set(node); }
+
+std::vector<int> nodes_in(const NodeSet& set);
 
 NodeSet nodes_allowed_here();  // By this thread's cpuset. Empty if the kernel has no NUMA.
 int node_at(void* address);    // Negative if no page is mapped there.
@@ -38,6 +42,12 @@ struct NodePolicy {
 // Both are for a shared mapping, and concern that part of its file. They move no page.
 NodePolicy policy_at(void* address);
 Result<> set_file_policy(std::span<char> bytes, const NodePolicy& policy);
+
+// Both are for the addresses of another process's pages, and need the right to trace it. They pass
+// over a page that it has not mapped.
+std::vector<uint64_t> pages_on_nodes(pid_t process, const std::vector<uint64_t>& pages,
+                                     const NodeSet& nodes);
+size_t move_to_node(pid_t process, const std::vector<uint64_t>& pages, int node);  // How many.
 
 bool can_drain_every_core();
 // Has each core let go of the pages that it has lately added or used, and waits for all of them.

@@ -26,7 +26,7 @@ std::span<char> PagePlacer::versions_of(uint64_t slot) const {
   return {versions_.as<char>(slot * kPageSize), kPageSize};
 }
 
-Result<NodePolicy> PagePlacer::place(PageRange pages, const NodeRoom& room) {
+Result<NodeRoom::Placement> PagePlacer::choose(PageRange pages, const NodeRoom& room) {
   bool follows_file = false;
   for (PageNo page = pages.first; !room.is_ample() && page < pages.end(); ++page) {
     const NodePolicy own = policy_at(ram_.as<char>(page * kPageSize));
@@ -40,9 +40,16 @@ Result<NodePolicy> PagePlacer::place(PageRange pages, const NodeRoom& room) {
   NodePolicy wish;
   if (has_wishes_ != 0) wish = policy_at(versions_of(pages.first / kPagesPerSlot).data());
   if (wish.nodes.none()) wish.nodes = cpuset_.confining_nodes();
-  const NodeRoom::Placement placement = room.place(wish);
-  if (placement.spills && !follows_file) spilled_pages_ += pages.count;
-  return placement.policy;
+  NodeRoom::Placement placement = room.place(wish);
+  placement.spills &= !follows_file;
+  return placement;
+}
+
+Result<NodePolicy> PagePlacer::place(PageRange pages, const NodeRoom& room) {
+  const Result<NodeRoom::Placement> placement = choose(pages, room);
+  if (!placement) return fail(placement);
+  if (placement->spills) note_spill(pages.count);
+  return placement->policy;
 }
 
 // The wish is noted first, so a daemon that dies meanwhile leaves the next one all that it needs.

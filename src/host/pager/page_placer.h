@@ -32,7 +32,10 @@ class PagePlacer {
         spilled_pages_(note.spilled_pages),
         cpuset_(process) {}
 
-  // Returns the policy for the thread that makes them. It fails only with `no_space`.
+  // It fails only with `no_space`.
+  Result<NodeRoom::Placement> choose(PageRange pages, const NodeRoom& room);
+  void note_spill(uint64_t pages) { spilled_pages_ += pages; }
+  // Does both, for pages that are about to be made. Returns the policy for that thread.
   Result<NodePolicy> place(PageRange pages, const NodeRoom& room);
   uint64_t spilled_pages() const { return spilled_pages_; }
 

@@ -60,8 +60,8 @@ class Layout(ShortMachineTest):
                     self.await_census(guest.name)
                 elif unpages:
                     refusal = self.cluster.command("vm", "unpage", guest.name, check=False).stderr
+                    self.story.append(refusal.strip() or "is unpaged")
                     self.assertRegex(refusal, f"^$|{REFUSALS}")
-                    self.story.append("stays paged" if refusal else "is unpaged")
         early = [guest for guest in guests if pick.random() < 0.4]
         self.fill_together(early)
         filling = in_background(lambda: self.fill_together(guests))

@@ -52,6 +52,19 @@ class ShortNode(ShortMachineTest):
         self.assertEqual(self.fill_together([borrower, stock]), [borrower, stock])
         self.assert_all_live(borrower, stock)
 
+    def test_entitled_pages_move_off_the_node_of_a_dimm_that_is_plugged_into_an_unpaged_guest(self) -> None:
+        self.leave_on_node(1, 432)
+        paged = self.boot_guest("paged", 192, 192, bound_to=1)
+        paged.fill_all()
+        self.assertLess(free_mib_on(1), 288)
+        stock = self.boot_guest("stock", 16, None)
+        dimm = {"qom-type": "memory-backend-ram", "id": "dimm", "size": 288 * MIB, "host-nodes": [1], "policy": "bind"}
+        stock.monitor("object-add", **dimm)
+        wait_until(lambda: free_mib_on(1) > 288 + 96, "the paged guest to leave that node")
+        stock.monitor("qom-set", path="/objects/dimm", property="prealloc", value=True)
+        self.assertEqual(stock.failure(), "")
+        self.assert_all_live(paged)
+
     def test_a_guest_is_not_unpaged_into_a_cpuset_that_is_too_small(self) -> None:
         self.leave_on_node(1, 224)
         guest = self.boot_guest("web", 256, 160, inside(self.cgroup("web", {"cpuset.mems": 1})))

@@ -82,11 +82,12 @@ class BesideABorrower(BareGuestTest):
         self.assertEqual(unpaged.failure(), "")
         self.await_repayment()
         self.restart_unable_to_evict()
-        reading = in_background(lambda: self.borrower.read(len(self.contents)))
-        wait_until(lambda: reading.done() or self.shows("STALLED"), "the guest to wait")
+        writing = in_background(lambda: self.borrower.write(self.contents, len(self.contents)))
+        self.assertFalse(finishes(writing.result), "it has taken what the other may touch")
         self.assertLessEqual(self.borrower.resident_bytes(), ENTITLED_MIB * MIB)
         unpaged.quit()
-        self.assertTrue(finishes(reading.result, PATIENCE_S) and reading.result() == self.contents)
+        self.assertTrue(finishes(writing.result, PATIENCE_S))
+        self.assertTrue(self.borrower.read(2 * len(self.contents)) == 2 * self.contents)
 
 
 if __name__ == "__main__":

@@ -21,6 +21,8 @@ REFUSALS = "has room for|left to promise"
 
 
 class Layout(ShortMachineTest):
+    nvm = "1GiB"  # More than any layout could borrow.
+
     def setUp(self) -> None:
         super().setUp()
         self.story: list[str] = []

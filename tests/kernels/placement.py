@@ -14,6 +14,7 @@ from tests.harness.bare_guests import MIB
 from tests.harness.cluster import Cluster
 from tests.harness.memory_guest import PAGE, MemoryGuest, libc, map_aligned, sealed_memfd
 from tests.harness.processes import run, wait_until
+from tests.kernels.short_machine import shared_mib_on
 from tests.memory.old_kernel_test import UNIT_TESTS
 from tests.memory.pinned_store_test import WITHOUT_BTF
 
@@ -65,18 +66,19 @@ class Placement(unittest.TestCase):
             words = map(ctypes.c_long, (address, size, MPOL_BIND, ctypes.addressof(node_1), 64, 0))
             self.assertEqual(libc.syscall(SYS_MBIND, *words), 0)
 
-        # An unpaged program leaves the node 288 MiB, and the machine far more.
-        other = self.enterContext(mmap.mmap(-1, free_bytes_on_node(1) - 288 * MIB, mmap.MAP_PRIVATE))
+        # An unpaged program leaves the node 352 MiB, and the machine far more.
+        other = self.enterContext(mmap.mmap(-1, free_bytes_on_node(1) - 352 * MIB, mmap.MAP_PRIVATE))
         bind(start := ctypes.addressof(ctypes.c_char.from_buffer(other)), len(other))
         ctypes.memset(start, 1, len(other))
         cluster.add_vm("web", size=320 * MIB)
         bind(map_aligned(memory := sealed_memfd(320 * MIB), 320 * MIB), 320 * MIB)
         guest = MemoryGuest(cluster.vm("web")["memory_socket"], 320 * MIB // PAGE, LIMIT, memory=memory)
         self.addCleanup(guest.close)
+        before = shared_mib_on(1)
         for page in range(guest.pages):
             guest.write(page, b"full" * (PAGE // 4))
-        on_node_1 = sum(node_of(guest.address + page * PAGE) == 1 for page in range(guest.pages))
-        self.assertTrue(32 * MIB < on_node_1 * PAGE < 224 * MIB, on_node_1)
+        on_node_1 = shared_mib_on(1) - before
+        self.assertTrue(32 < on_node_1 < 224, on_node_1)
 
     def test_new_and_returning_pages_follow_the_guests_cpuset(self) -> None:
         cluster = self.enterContext(Cluster(sharing="none", etcd_nodes=1, pool_nodes=0))

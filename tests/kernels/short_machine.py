@@ -82,13 +82,13 @@ class Guest(BareGuest):
 
 @unittest.skipUnless(Path("/job/command").exists(), "needs the emulated machine")
 class ShortMachineTest(BareGuestTest):
-    sharing = "machine"
+    nvm = "384MiB"  # It bounds the loans. Writing it out is most of the set-up.
 
     def setUp(self) -> None:
         run("mount", "-t", "cgroup2", "none", CGROUPS)
         self.addCleanup(run, "umount", CGROUPS)
         (CGROUPS / "cgroup.subtree_control").write_text("+cpuset +memory")
-        self.start_cluster(sharing=self.sharing, pool_nodes=0, host_nvm="384MiB", overbook=4)
+        self.start_cluster(sharing="machine", pool_nodes=0, host_nvm=self.nvm, overbook=4)
         self.restart_host(shield=True)
         self.kills_before = kills()
 

@@ -17,11 +17,11 @@ class ShortNode(ShortMachineTest):
     def test_a_bound_guest_spills_and_has_its_binding_back_under_the_next_daemon(self) -> None:
         guest = self.boot_guest("web", 256, 160, bound_to=1)
         before = shared_mib_on(0), shared_mib_on(1)
-        other_program = self.leave_on_node(1, 352)
+        other_program = self.leave_on_node(1, 384)
         ballast = shared_mib_on(1)
         guest.fill_all()
         self.assert_all_live(guest)
-        self.assertGreater(shared_mib_on(1) - ballast, 16)
+        self.assertGreater(shared_mib_on(1) - ballast, 96)
         self.assertGreater(shared_mib_on(0) - before[0], 64)
         self.assertIn("NUMA_SPILL", self.cluster.command("status").stdout)
 
@@ -43,9 +43,11 @@ class ShortNode(ShortMachineTest):
         self.assert_all_live(*guests)
 
     def test_a_borrower_leaves_a_bound_unpaged_guest_its_node(self) -> None:
-        self.leave_on_node(1, 432)
+        self.leave_on_node(1, 496)
+        ballast = shared_mib_on(1)
         borrower = self.boot_guest("borrower", 256, 32, with_policy(MPOL_BIND, 1))
         borrower.fill_all()
+        self.assertGreater(shared_mib_on(1) - ballast, 192)
         self.assertLess(free_mib_on(1), 288)
         stock = self.boot_guest("stock", 288, None, bound_to=1)
         wait_until(lambda: free_mib_on(1) > stock.mib, "the borrower to leave that node")

@@ -78,7 +78,13 @@ class BesideABorrower(BareGuestTest):
 
     @needs_root
     def test_a_guest_that_cannot_be_evicted_from_grows_only_into_spare_memory(self) -> None:
-        unpaged = self.start_announced(*HUGE)
+        self.see_it_wait_beside(self.start_announced(*HUGE))
+
+    @needs_root
+    def test_and_so_beside_a_stock_qemu(self) -> None:
+        self.see_it_wait_beside(self.start_stock(*HUGE))
+
+    def see_it_wait_beside(self, unpaged: Domain) -> None:
         self.assertEqual(unpaged.failure(), "")
         self.await_repayment()
         self.restart_unable_to_evict()

@@ -20,7 +20,9 @@ Since QEMU 8.2 a VMDK image blocks only the mode `normal`. And the daemon refuse
 
 The daemon lets in a process that it has admitted before, whatever its command line now says. An exec keeps a process's id and start. That covers guests with the earlier options, and plain clients, so their `cpr-exec` works, also through a later restart of the daemon.
 
-The printed options now fail a save in every mode, while the guest can carry on. They name TLS credentials that do not exist, `tierswap-no-migration`, which fails each migration with that name. A snapshot uses no TLS, so they also ask for an XBZRLE cache of 1 EiB, which cannot be allocated. Tried with 7.2, 10.0.13 and 11.1.4.
+The printed options now fail a save in every mode, while the guest can carry on. They ask for an XBZRLE cache of 1 EiB, which cannot be allocated. Tried with 7.2 and 11.1.4.
+
+The first version also named TLS credentials that do not exist, for the sake of a clear message. A second independent tester (a model) reset both defaults, as managers do, and asked for `cpr-exec`. The next QEMU had those credentials again, could not load the guest, and exited. So the block itself killed a guest that would have lived, and the credentials are gone.
 
 ## The same kind: an unpaged guest
 
@@ -41,6 +43,6 @@ QEMU's true blockers of all modes were looked for in its source.
 
 ## Cost
 
-- These are defaults, not blockers: a manager can clear the credentials, and turn XBZRLE off. `x-xbzrle` is an unstable name. A QEMU that drops it would not start with these options.
-- A refused snapshot says only "Failed to allocate page cache", and stops the guest for a few milliseconds.
+- These are defaults, not blockers: a manager can turn XBZRLE off. `cpr-exec` then works, and a save in the mode `cpr-reboot` is not refused. `x-xbzrle` is an unstable name. A QEMU that drops it would not start with these options.
+- A refused save says only "Failed to allocate page cache", and stops the guest for a few milliseconds.
 - A guest that was started with the earlier options or under libvirt lacks them, so it can still be saved in the mode `cpr-reboot`. libvirt itself never sets that mode. The pages stay on the disk, and the refusal of the next QEMU now says how to resume on a copy.

@@ -44,10 +44,9 @@ std::string blocker_option(const std::string& nbd_socket);
 
 // That blocker holds only in the migration mode `normal`, and QEMU has no blocker of all modes that
 // the guest cannot see. So these options make the other modes fail, while the guest can carry on.
-// Credentials that do not exist fail a migration, and QEMU quotes their name. A snapshot uses none,
-// so it gets a cache that cannot be allocated. They are not for libvirt, which sets no other mode.
+// Each save needs a cache that cannot be allocated. A QEMU that loads a guest needs none, so a live
+// update that turns this off still succeeds. They are not for libvirt, which sets no other mode.
 inline constexpr std::string_view kOptionsAgainstOtherModes =
-    "-global migration.tls-creds=tierswap-no-migration -global migration.x-xbzrle=on "
-    "-global migration.xbzrle-cache-size=1E";
+    "-global migration.x-xbzrle=on -global migration.xbzrle-cache-size=1E";
 
 }  // namespace tierswap::attach

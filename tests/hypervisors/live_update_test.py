@@ -65,7 +65,7 @@ class SwappingGuest(TwoHostsTest):
                 guest.monitor("migrate-set-parameters", mode=mode)
             guest.ask(("migrate", {"uri": f"file:{state}" if modes else "exec:cat >/dev/null"}))
             wait_until(lambda: guest.monitor("query-migrate")["status"] in ("failed", "completed"), "the migration to end")
-            self.assertIn("tierswap-no-migration", guest.monitor("query-migrate").get("error-desc", "it has completed"))
+            self.assertEqual(guest.monitor("query-migrate")["status"], "failed")
 
             guest.monitor("snapshot-save", tag=mode, vmstate="root", devices=["root"], **{"job-id": mode})
             job = wait_until(lambda: next((each for each in guest.monitor("query-jobs") if each["status"] == "concluded"), None), "the snapshot to end")

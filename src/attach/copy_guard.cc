@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <boost/endian/arithmetic.hpp>
@@ -87,18 +88,24 @@ Result<> mark_arriving(const Fd& guard) {
 
 Result<Fd> take_arrival_lock(const std::string& nbd_socket) {
   const std::string path = arrival_lock_path(nbd_socket);
-  Fd lock(::open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  Fd lock(::open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!lock || ::flock(lock.get(), LOCK_SH | LOCK_NB) != 0)
     return fail_errno("cannot lock " + path);
   return lock;
 }
 
+Result<> accept_arrival_lock(const Fd& lock) {
+  if (::ftruncate(lock.get(), 1) == 0) return {};
+  return fail_errno("cannot mark the lock of a migration");
+}
+
 bool is_marked_arriving(const std::string& nbd_socket) {
-  for (const std::string& path : {arrival_lock_path(nbd_socket), guard_path(nbd_socket)}) {
-    const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
-    if (file || errno != ENOENT) return file && ::flock(file.get(), LOCK_EX | LOCK_NB) != 0;
-  }
-  return false;
+  struct stat lock{};
+  const bool is_accepted =
+      ::stat(arrival_lock_path(nbd_socket).c_str(), &lock) == 0 && lock.st_size > 0;
+  const std::string path = is_accepted ? arrival_lock_path(nbd_socket) : guard_path(nbd_socket);
+  const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
+  return file && ::flock(file.get(), LOCK_EX | LOCK_NB) != 0;
 }
 
 GuardOptions guard_options(const std::string& nbd_socket, size_t number) {

@@ -47,7 +47,9 @@ Result<> mark_copy_lost(const std::string& nbd_socket);
 // The process that checks a migration keeps this lock until the guest has arrived, and so across a
 // restart of the daemon. The daemon takes it and passes it on, since nobody else may open the file.
 Result<Fd> take_arrival_lock(const std::string& nbd_socket);
-// For a disk that a daemon before 0.5.0 has admitted, a lock on the guard says the same.
+// It counts only once that process has accepted it, which a launcher before 0.5.0 does not.
+Result<> accept_arrival_lock(const Fd& lock);
+// With a launcher or a daemon before 0.5.0, a lock on the guard says the same.
 Result<> mark_arriving(const Fd& guard);
 bool is_marked_arriving(const std::string& nbd_socket);
 

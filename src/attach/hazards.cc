@@ -29,6 +29,7 @@ constexpr std::array kRows{
     Row{blockdev, "driver", "virtio-blk-vhost-user", kMapsRam},
     Row{object, "qom-type", "cryptodev-vhost-user", kMapsRam},
     Row{migration, "mode", "cpr-transfer", kLeavesRamBehind},
+    Row{migration, "channel-type", "cpr", kLeavesRamBehind},  // Whatever has set that mode.
     // It fails execvp().
     Row{migration, "mode", "cpr-exec", kLeavesRamBehind},
     // It fails an ioctl.

@@ -330,7 +330,10 @@ Result<int> watch_arrival(std::vector<ArrivingVm> vms, bool is_paged, Manager ma
     const std::string path = attach::guard_path(socket);
     Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
     if (!file) return fail_errno("cannot open " + path);
-    if (!lock) {
+    if (lock) {
+      if (const Result<> accepted = attach::accept_arrival_lock(lock); !accepted)
+        return fail(accepted);
+    } else {
       lock = Fd(::fcntl(file.get(), F_DUPFD_CLOEXEC, 0));
       if (const Result<> marked = attach::mark_arriving(lock); !marked) return fail(marked);
     }

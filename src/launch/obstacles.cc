@@ -61,7 +61,12 @@ std::optional<QemuCommand::Obstacle> QemuCommand::find_hazard() const {
       }
     }
   }
-  for (const std::string& mode : values("global", "", "migration.mode")) {
+  std::vector<std::string> modes = values("global", "", "migration.mode");
+  for (Properties& global : options("global", "")) {
+    if (global["driver"] == "migration" && global["property"] == "mode")
+      modes.push_back(global["value"]);
+  }
+  for (const std::string& mode : modes) {
     if (const auto hazard = attach::find_hazard(Subject::migration, "mode", mode))
       return Obstacle{mode, hazard->reason};
   }

@@ -109,7 +109,8 @@ TEST(PagingChoice, WhatOnlyStockQemuCanStartIsLeftToIt) {
         Words{"-blockdev", R"({"driver":"raw","file":{"driver":"io_uring"}})"},
         Words{"-drive", "file.driver=nvme"}, Words{"-object", "cryptodev-vhost-user,id=c"},
         Words{"-netdev", "passt,id=n,vhost-user=on"}, Words{"-incoming", "rdma:host:1"},
-        Words{"-global", "migration.mode=cpr-exec"}}) {
+        Words{"-global", "migration.mode=cpr-exec"},
+        Words{"-global", "driver=migration,property=mode,value=cpr-transfer"}}) {
     EXPECT_EQ(on_amd(of_proxmox(options)), "unpaged") << options.back();
   }
 }

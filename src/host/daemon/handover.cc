@@ -95,6 +95,16 @@ Task<pb::Reply> hand_over(const HostConfig& config, HostControl& control, ShardT
   co_return error_reply({Code::not_found, "that guest does not run here"});
 }
 
+Task<bool> is_paged_here(const HostConfig& config, HostControl& control, pb::GuestStart start) {
+  const pb::HostStatus now = co_await control.status();
+  co_return std::ranges::any_of(now.shard().vms(), [&](const pb::VmStatus& vm) {
+    if (vm.spec().name() != start.source() || !vm.in_use()) return false;
+    const auto record = GuestRecords(config.socket_folder()).read(start.source());
+    return record && is_record_of(vm.spec(), *record) && record->ram_bytes() > 0 &&
+           record->start().uuid() == start.uuid();
+  });
+}
+
 SourceSearch::SourceSearch(Loop& loop, Network& network, KeyValue& etcd, KnownHosts& hosts,
                            uint32_t host, const std::string& guest, pb::GuestStart start)
     : loop_(loop),

@@ -23,6 +23,9 @@ namespace tierswap {
 Task<pb::Reply> hand_over(const HostConfig& config, HostControl& control, ShardThread& shard,
                           std::string caller, pb::HandoverRequest request);
 
+// Whether the VM that the user has named as a guest's source is on this host, and pages that guest.
+Task<bool> is_paged_here(const HostConfig& config, HostControl& control, pb::GuestStart start);
+
 // The search for one guest's source. All of its calls together take a few seconds at most.
 class SourceSearch {
  public:

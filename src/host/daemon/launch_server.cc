@@ -120,6 +120,10 @@ Task<Result<launch::Vm>> LaunchServer::answer(const Fd& socket) {
       start.mutable_limits()->MergeFrom(preset->limits());
   }
   if (const Result<> safe = check_can_page(*request); !safe) co_return fail(safe);
+  // `tierswap run` may ask every host of a folder, and only the one that has its VM may judge it.
+  if (request->size_bytes == 0 && request->start.may_nest()) {
+    if (const Result<pb::VmStatus> vm = co_await find(request->name); !vm) co_return fail(vm);
+  }
   if (!co_await meets_condition(*request, *launcher, source))
     co_return launch::Vm{.why_unpaged = launch::kWhyNestingIsUnpaged};
   if (config_.shield) launcher->shield_from_oom_killer();  // `tierswap run` takes its QEMU along.
@@ -147,8 +151,11 @@ Task<Result<std::optional<std::string>>> LaunchServer::why_unpaged(launch::Reque
 Task<bool> LaunchServer::meets_condition(launch::Request request, ClientProcess launcher,
                                          SourceSearch& source) {
   const pb::GuestStart& start = request.start;
-  if (start.may_nest() && start.resumes())
-    co_return request.use == launch::Use::incoming_ram&& co_await source.is_paged_there();
+  if (start.may_nest() && start.resumes()) {
+    if (request.use != launch::Use::incoming_ram) co_return false;
+    if (co_await is_paged_here(config_, control_, start)) co_return true;
+    co_return co_await source.is_paged_there();
+  }
   if (start.domain().empty()) co_return true;
   const auto accepts = std::make_shared<bool>();
   co_await loop_.offload([accepts, domain = start.domain(), launcher] {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "bench/faults/disk_operator.h"
 #include "bench/faults/fault_injector.h"
 #include "bench/pool_cores.h"
 #include "bench/thread_meter.h"
@@ -42,6 +43,12 @@ class ClusterService final : public Service {
     if (stage == RunClock::Stage::verifying) sample_pool_threads();
     const Counters totals = observer_->sample(Observer::kLongTimeout);
     if (stage == RunClock::Stage::warming_up) observer_->start_sampling();
+    if (stage == RunClock::Stage::warming_up &&
+        std::ranges::any_of(faults(), &PlannedFault::loses_disk)) {
+      auto admin = Admin::open(directory());
+      if (!admin) return fail(admin);
+      operator_ = give_up_lost_disks(std::move(*admin));
+    }
     if (stage == RunClock::Stage::measuring) {
       measured_ = totals;
       sample_pool_threads();
@@ -63,6 +70,7 @@ class ClusterService final : public Service {
   }
 
   ServiceRecord finish() override {
+    operator_ = {};
     ServiceRecord record = observer_->finish();
     injector_->add_to(record);
     record.measured = measured_;
@@ -135,6 +143,7 @@ class ClusterService final : public Service {
   std::unique_ptr<Admin> admin_;
   std::unique_ptr<Observer> observer_;
   std::unique_ptr<FaultInjector> injector_;
+  std::jthread operator_;
 
   AdmittedVms admission_;
   Counters measured_;  // While measuring, the totals at its start.

@@ -22,17 +22,8 @@ struct SharedFile {
   Mapping mapping;
 };
 
-Result<Fd> inherit_or_create(const std::vector<Fd>& inherited, size_t index, const char* name,
-                             uint64_t bytes) {
-  if (inherited.empty()) return create_memfd(name, bytes);
-  if (!is_sealed_memfd(inherited.at(index), bytes))
-    return fail(Code::invalid, "it had another size before its live update");
-  Fd copy(::fcntl(inherited[index].get(), F_DUPFD_CLOEXEC, 0));
-  if (!copy) return fail_errno("cannot keep the memory from before its live update");
-  return copy;
-}
-
-Result<SharedFile> share(Result<Fd> fd, uint64_t bytes, void* address) {
+Result<SharedFile> share(const char* name, uint64_t bytes, void* address) {
+  Result<Fd> fd = create_memfd(name, bytes);
   if (!fd) return fail(fd);
   *fd = make_leasable(std::move(*fd));
   Result<Mapping> mapping = Mapping::without_huge_pages(*fd, bytes, address);
@@ -94,20 +85,17 @@ struct PagedMemory::Parts {
   }
 
   Result<> make(const Options& options, uint32_t pages) {
-    auto file = share(inherit_or_create(options.inherited, 0, "tierswap-guest", options.bytes),
-                      options.bytes, options.address);
+    auto file = share("tierswap-guest", options.bytes, options.address);
     if (!file) return fail(file);
     memory = std::move(*file);
     if (Result<> placed = place_by_own_policy(memory.mapping); !placed) return placed;
     auto registered = register_faults(memory.mapping, options.kernel_faults);
     if (!registered) return fail(registered);
     lease.emplace(memory.fd, faults.emplace(std::move(*registered)));
-    auto blank = inherit_or_create(options.inherited, 1, "tierswap-pager-state",
-                                   attach::pager_state_bytes(pages));
+    auto blank = create_memfd("tierswap-pager-state", attach::pager_state_bytes(pages));
     if (!blank) return fail(blank);
     pager_state = std::move(*blank);
-    blank =
-        inherit_or_create(options.inherited, 2, "tierswap-versions", attach::versions_bytes(pages));
+    blank = create_memfd("tierswap-versions", attach::versions_bytes(pages));
     if (!blank) return fail(blank);
     versions = std::move(*blank);
     return {};

@@ -7,7 +7,6 @@
 #include <memory>
 #include <span>
 #include <string>
-#include <vector>
 
 #include "attach/memfd.h"
 #include "base/ids.h"
@@ -28,8 +27,6 @@ class PagedMemory {
     // are never served again, so it should end the process. The default prints why and exits.
     std::function<void(const Error&)> on_stop;
     bool waits_for_daemon = false;  // Instead of failing while the VM's daemon is down.
-    // The memory, pager state and versions that this process had before an exec, if any.
-    std::vector<Fd> inherited;
   };
 
   // Whether this process may use userfaultfd, and if not, what to change.

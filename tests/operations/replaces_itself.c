@@ -1,6 +1,5 @@
 // Does what QEMU does in cpr-exec. It maps a shared memfd as QEMU maps its RAM, fills it, says so,
 // and executes itself once its standard input ends. The next program checks every word.
-// If it gets any input, it becomes a shell instead, which prints its id and never attaches.
 #define _GNU_SOURCE
 #define _FILE_OFFSET_BITS 64
 #include <stdint.h>
@@ -27,14 +26,10 @@ int main(int argc, char** argv) {
   for (size_t at = 0; at < kWords; ++at) ram[at] = word_at(at);
   puts("full");
   fflush(stdout);
-  const int order = getchar();
+  getchar();
   char number[16];
   snprintf(number, sizeof number, "%d", fd);
   setenv("QEMU_CPR_EXEC_STATE", number, 1);
-  if (order != EOF) {
-    unsetenv("LD_PRELOAD");
-    execvp("sh", (char*[]){"sh", "-c", "echo $$; read end", NULL});
-  }
   execvp(argv[0], (char*[]){argv[0], number, NULL});
   return 1;
 }

@@ -18,7 +18,6 @@
 
 #include "attach/launch_message.h"
 #include "attach/paged_memory.h"
-#include "attach/preload/inherited_ram.h"
 #include "attach/preload/plugged_ram.h"
 #include "attach/preload/post_copy.h"
 #include "attach/preload/qemu_objects.h"
@@ -269,8 +268,7 @@ PagedMemory* attach_part(std::string socket, char* address, uint64_t bytes,
                                      .resident_bytes = resident_bytes,
                                      .kernel_faults = true,
                                      .address = address,
-                                     .waits_for_daemon = true,
-                                     .inherited = std::exchange(inherited_ram(), {})});
+                                     .waits_for_daemon = true});
   if (!memory) exit_with_error(memory.error().message);
   return memory->release();
 }
@@ -367,17 +365,14 @@ std::optional<void*> claim_ram(void* address, size_t bytes, int protection, int 
   if (all.attaching) return std::nullopt;
   if (may_become_dimm(all, bytes, protection, flags) && replace_file(all, fd, flags))
     return plug_in(all, bytes);
-  if (!is_block_of_ram(all, bytes, protection)) {
-    if (!is_machine_made) check_is_not_inherited(bytes, fd);
-    return std::nullopt;
-  }
+  if (!is_block_of_ram(all, bytes, protection)) return std::nullopt;
   // Before attaching, which waits for as long as the daemon is away.
   if (ram == nullptr) tell_runner();
   if (protection != (PROT_READ | PROT_WRITE)) exit_with_error("it is read-only");
   if (const Result<> free = replace_file(all, fd, flags); !free)
     exit_with_error(free.error().message);
   if (ram == nullptr) {
-    if (inherited_ram().empty()) submit_to_arrival_check();
+    submit_to_arrival_check();
     all.attaching = true;
     attach(address, bytes, all.total_bytes);
     all.attaching = false;

@@ -26,7 +26,6 @@
 #include "attach/preload/bounce.h"
 #include "attach/preload/former_processor.h"
 #include "attach/preload/guest_ram.h"
-#include "attach/preload/inherited_ram.h"
 #include "attach/preload/monitor_guard.h"
 #include "attach/preload/nesting_guard.h"
 #include "attach/preload/sparse_migration.h"
@@ -203,7 +202,9 @@ FILE* open_stream(const char* path, const char* mode) {
 
 [[gnu::constructor]] void on_load() {
   reserve_standard_streams();  // A start script may have closed them again.
-  claim_inherited_ram();
+  // The QEMU before it may have had a library that allows the exec, and that leaves a blank file.
+  if (std::getenv("QEMU_CPR_EXEC_STATE") != nullptr)
+    exit_with_error("cpr-exec cannot be used with paged RAM");
   if (const Result<> done = refuse_pinning_interfaces(); !done)
     exit_with_error(done.error().message);
 }

@@ -229,19 +229,6 @@ Result<> LinuxGuestMemory::check_notes() {
   return damaged_notes();
 }
 
-Result<std::unique_ptr<KeptRam>> LinuxGuestMemory::keep_for(const ClientProcess& heir) {
-  // After the exec an install does nothing, and the pager has then taken that page for resident.
-  if (!present_by_flags()) return fail(Code::lost, "a page was on its way in at the exec");
-  Result<Fd> state = copy_of_notes("tierswap-pager-state",
-                                   {state_.as<char>(), attach::pager_state_bytes(pages())});
-  if (!state) return fail(state);
-  Result<Fd> versions =
-      copy_of_notes("tierswap-versions", {versions_.as<char>(), attach::versions_bytes(pages())});
-  if (!versions) return fail(versions);
-  if (state_.is_damaged() || versions_.is_damaged()) return damaged_notes();
-  return std::make_unique<KeptRam>(heir, std::move(ram_), std::move(*state), std::move(*versions));
-}
-
 bool LinuxGuestMemory::try_release() {
   for (PageNo first = 0; first < pages(); first += 64) {
     if (word(&Flags::saved, first) != 0) return false;
@@ -281,7 +268,10 @@ LinuxGuestMemory::LinuxGuestMemory(Link link, std::string name, std::unique_ptr<
 // reaper goes on until this thread has got a core, and the memory that it needs to start.
 LinuxGuestMemory::~LinuxGuestMemory() {
   placer_.reset();  // Its mapping must not be the last hold on the file.
-  close_in_background(std::move(ram_));
+  try {
+    std::thread([ram = std::move(ram_)] {}).detach();
+  } catch (const std::system_error&) {  // At a limit on threads, it has been closed here.
+  }
 }
 
 void LinuxGuestMemory::observe(Observer* observer) {

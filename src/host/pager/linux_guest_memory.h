@@ -20,7 +20,6 @@
 #include "host/pager/bulk_faults.h"
 #include "host/pager/fault_thread.h"
 #include "host/pager/guarded_mapping.h"
-#include "host/pager/kept_ram.h"
 #include "host/pager/linux_huge_pages.h"
 #include "host/pager/page_placer.h"
 #include "host/pager/page_use.h"
@@ -105,8 +104,6 @@ class LinuxGuestMemory final : public GuestMemory {
   // Call it last, once the pager has been destroyed. It tells the guest to carry on without a
   // daemon, unless a page is swapped out after all.
   bool try_release();
-  // Call it once the pager has gone. If it succeeds, only the destructor may follow.
-  Result<std::unique_ptr<KeptRam>> keep_for(const ClientProcess& heir);
 
   // The entitlement in the guest's hello, unless they have been changed. A change outlives the
   // daemon.

@@ -8,12 +8,10 @@
 #include <fstream>
 #include <sstream>
 
-#include "attach/ram_lease.h"
 #include "base/deferred.h"
 #include "base/size.h"
 #include "host/pager/guest_terms.h"
 #include "host/pager/hot_pages.h"
-#include "host/pager/kept_ram.h"
 #include "host/pager/linux_guest_memory.h"
 #include "host/pager/node_clearer.h"
 #include "host/pager/pager.h"
@@ -143,9 +141,9 @@ class Endpoint final : public MemoryEndpoint {
     co_return result;
   }
 
-  bool has_guest() const override { return guest_ != nullptr || may_attach_again(); }
+  bool has_guest() const override { return guest_ != nullptr || attach::is_locked(lock_); }
   bool awaits_guest() const override {
-    return guest_ == nullptr && paging_ != Paging::ended && may_attach_again();
+    return guest_ == nullptr && paging_ != Paging::ended && attach::is_locked(lock_);
   }
   uint64_t resident_limit_bytes() const override {
     return guest_ != nullptr ? in_force(guest_->memory).entitlement * kPageSize : 0;
@@ -186,10 +184,6 @@ class Endpoint final : public MemoryEndpoint {
     bool is_leaving = false;
     std::optional<Scope> unpaging{};
   };
-
-  bool may_attach_again() const {
-    return attach::is_locked(lock_) || (kept_ram_ && kept_ram_->heir.may_be_alive());
-  }
 
   // A guest that is stopped keeps its lock, although it needs no daemon any more.
   bool is_released() const { return paging_ == Paging::ended && attach::is_locked(lock_); }
@@ -346,11 +340,6 @@ class Endpoint final : public MemoryEndpoint {
     if (const Result<> allowed = clients.check_guest(*process); !allowed) co_return allowed;
     Watch watch(loop_, socket.get());
     auto request = co_await receive_hello(socket, watch);
-    while (!request && guest_ != nullptr && is_hung_up(guest_->socket)) co_await changed_.wait();
-    if (!request && kept_ram_ && kept_ram_->heir.is_same(*process)) {
-      kept_ram_->send_to(socket);
-      co_return {};
-    }
     if (!request) co_return fail(request);
     co_await rate_limit_attach();
     while (!reservation_.is_set() &&
@@ -401,9 +390,6 @@ class Endpoint final : public MemoryEndpoint {
   Task<Result<>> admit_and_page(const Fd& socket, Watch& watch, Link kind, ClientProcess process,
                                 attach::Request request) {
     const HelloNote note = HelloNote::of(process, request);
-    // No library that takes a lease allows the exec. After one, /proc shows its variable for good.
-    const bool may_exec =
-        !has_lease(request.descriptors[attach::kMemory]) && !is_in_live_update(process);
     const LinuxGuestMemory::Link link{socket, watch, std::bind_front(&Endpoint::note_limit, this),
                                       process.id};
     const auto memory = LinuxGuestMemory::adopt(link, std::move(request), backend_.space.spec());
@@ -415,7 +401,6 @@ class Endpoint final : public MemoryEndpoint {
     if (shields_) process.shield_from_oom_killer();
     mode_.take_as_memory();
     releasing_.reset();
-    kept_ram_.reset();
     reserve(minimum_of(**memory));
     note_limit((*memory)->pages());
     leave_hello_note(path_, note);
@@ -427,11 +412,6 @@ class Endpoint final : public MemoryEndpoint {
     if (has_all_pages && note_released_ram(socket_folder(), note) && (*memory)->try_release()) {
       note_paging(Paging::ended);
       spdlog::info("the guest of {} has all of its pages, and is paged no more", name());
-    }
-    if (!has_all_pages && may_exec && is_in_live_update(process)) {
-      auto for_heir = (*memory)->keep_for(process);
-      if (for_heir) kept_ram_ = std::move(*for_heir);
-      if (!for_heir) spdlog::error("{} loses its guest: {}", name(), for_heir.error().message);
     }
     releasing_.emplace().spawn(release_pages());
     co_return {};
@@ -514,19 +494,18 @@ class Endpoint final : public MemoryEndpoint {
   // Frees a departed guest's pages, but not while it holds the lock, since it may attach again.
   Task<> release_pages() {
     reservation_.note_guest_left();
-    if (may_attach_again()) {
+    if (attach::is_locked(lock_)) {
       std::optional<MemoryBudget::Absentee> absent;
       if (paging_ == Paging::ended) {
         reservation_.set(0);
       } else {
         absent.emplace(reservation_, noted_limit());
       }
-      while (may_attach_again()) {
+      while (attach::is_locked(lock_)) {
         if (backend_.budget.lacks_what_absentees_hold()) wants_stand_in_.notify();
         co_await loop_.sleep(tuning::kGuestLockPollInterval);
       }
     }
-    kept_ram_.reset();
     remove_hello_note(path_);
     note_paging(Paging::on);
     ::unlink(attach::versions_path(path_).c_str());
@@ -548,7 +527,6 @@ class Endpoint final : public MemoryEndpoint {
   MemoryBudget::Reservation reservation_{backend_.budget,
                                          guest_name_of(backend_.space.spec().name())};
   Guest* guest_ = nullptr;
-  std::unique_ptr<KeptRam> kept_ram_;
   Paging paging_ = Paging::on;
   bool was_refused_ = false;
   bool changing_limits_ = false;

@@ -139,11 +139,4 @@ Result<std::unique_ptr<ReapedRam>> ReapedRam::hold(Fd file, pid_t guest) {
 
 ReapedRam::~ReapedRam() { Reaper::of_this_process().forget(*this); }
 
-void close_in_background(std::unique_ptr<ReapedRam> ram) {
-  try {
-    if (ram) std::thread([ram = std::move(ram)] {}).detach();
-  } catch (const std::system_error&) {  // At a limit on threads, it has been closed here.
-  }
-}
-
 }  // namespace tierswap

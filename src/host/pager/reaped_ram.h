@@ -41,7 +41,4 @@ class ReapedRam {
   Fd process_;
 };
 
-// Destroys it on a thread of its own, for a caller that must not wait.
-void close_in_background(std::unique_ptr<ReapedRam> ram);
-
 }  // namespace tierswap

@@ -399,6 +399,7 @@ class UndoneUpgrade(UpgradeTest):
         cluster.nodes["host/0"]["argv"][0] = TIERSWAP
         cluster.restart("host/0")
         wait_until(lambda: guest.admitted, cluster.logs)
+        cluster.add_vm("other", size=PAGE)  # Until something changes, the guest would wait for the lost drive.
         found: list[bytes] = []
         reader = threading.Thread(target=lambda: found.extend(map(guest.read, changed)), daemon=True)
         reader.start()

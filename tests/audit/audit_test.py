@@ -43,7 +43,8 @@ class Runner(unittest.TestCase):
     def test_every_scenario_is_found_under_a_name_of_its_own(self):
         written = [function.name for file in AUDIT.glob("*.py") if file.stem != "stages"
                    for function in ast.parse(file.read_text()).body
-                   if isinstance(function, ast.FunctionDef) and ast.unparse(function.args) == "rig"]
+                   if isinstance(function, ast.FunctionDef)
+                   and (ast.unparse(function.args) == "rig" or "(rig: Rig) -> None:" in ast.unparse(function))]
         self.assertCountEqual(run.SCENARIOS, written)
 
     def test_a_scenario_that_cannot_be_played_is_not_passed(self):

@@ -48,7 +48,7 @@ class RestartedTarget(BareGuestTest):
             relay.connect()
             wait_until(lambda: relay.forward(MIB) or relay.forwarded >= 8 * MIB, "a third of the RAM to arrive")
             wait_until(lambda: self.cluster.vm(vm)["local_bytes"] >= 4 * MIB, "the target to store pages")
-            self.relay = relay
+            self.relay, self.target = relay, target
             meanwhile()
             relay.release()
             return target if has_succeeded(source) else None
@@ -56,7 +56,10 @@ class RestartedTarget(BareGuestTest):
     def blank_disk(self) -> None:
         """Returns once the daemon has mended its journal, which it reads back once a minute."""
         self.overwrite(0, bytes(self.nvm.stat().st_size))
-        wait_until(lambda: self.relay.forward(MIB) or self.relay.forwarded >= 12 * MIB, "half of the RAM to arrive")
+        try:
+            wait_until(lambda: self.relay.forward(MIB) or self.relay.forwarded >= 12 * MIB, "half of the RAM to arrive")
+        except (AssertionError, ConnectionError):
+            self.assertIn("so the guest cannot run here", self.target.failure())  # It may end as soon as it hears of the loss.
         wait_until(lambda: "writing it anew" in self.cluster.node("host/0").log.read_text(), "the journal to be mended")
         self.cluster.add_vm("later", size="1MiB")  # Its commit follows those of the mending.
 

@@ -425,6 +425,17 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [2423 The count of references, reviewed](2423-the-count-of-references-reviewed.md) | The program passes only a page that it has identified and counted |
 | [2522 What is kept for earlier releases](2522-what-is-kept-for-earlier-releases.md) | What 0.3.0 lacks, and which code only served old programs |
 
+## Fixing 0.4.0
+
+| Entry | Decided |
+|---|---|
+| [3501 What minor faults cost](3501-what-minor-faults-cost.md) | A lease on the RAM's file shows when nobody else has it open, and spares a guest the minor faults |
+| [3550 Placing each page](3550-placing-each-page.md) | The daemon places each page, and a NUMA node has no account |
+| [3601 When an arrival may fail](3601-when-an-arrival-may-fail.md) | Only while its source can carry on |
+| [3603 One choice of paging](3603-one-choice-of-paging.md) | One function decides whether a start is paged |
+| [3651 Refusing in the monitor](3651-refusing-in-the-monitor.md) | A request is refused before QEMU begins it |
+| [3900 Changed checks, judged](3900-changed-checks-judged.md) | Each verdict stands in its commit's message, also where it says "weaker" |
+
 ## Old terms
 
 Entries keep the words and the paths of their day. Many have since been replaced by the terms of [the manual](../docs/architecture.md#terms) and of [the source](../src/README.md).

@@ -674,3 +674,73 @@ Independent testers (models) found X, Y and Z: lost data and wrong answers, cras
 | [N3200](3200-n3200-a-migrations-target-exits-as-it-starts.md) | A migration's target exits as it starts |
 | [N3292](3292-n3292-a-9p-share-gets-no-generations.md) | A paged guest's 9p share gets no generations |
 | [N3380](3380-n3380-setup-repeated-too-soon.md) | `setup`, repeated just after a crash, reports NO_LEASE |
+
+## Found at or after 0.4.0
+
+G, M, H, R and U are those of a later outside review. Some are still open; each page says so.
+
+| Bug | What happened |
+|---|---|
+| [G1](3500-g1-a-scanner-zeroes-swapped-pages.md) | A read-only scan of the RAM's file turns swapped-out pages into zeros |
+| [G12](3502-g12-a-lying-pool-drive-keeps-getting-copies.md) | A pool drive that lies keeps getting second copies |
+| [H14](3503-h14-a-refill-holds-up-all-releases.md) | A repair does not end after a host has died |
+| [M1](3551-m1-one-shortage-kills-every-paged-guest.md) | One shortage kills every paged guest |
+| [M2, M3, M4, M6 and M10](3552-m2-m3-m4-m6-m10-the-account-of-a-numa-node.md) | The account of a NUMA node was wrong |
+| [M5](3553-m5-a-cgroup-lends-an-unpaged-guests-ram.md) | A cgroup lends an unpaged guest's RAM |
+| [M7](3554-m7-the-launcher-is-killed-first.md) | Linux kills `tierswap run` first, and QEMU ends with it |
+| [M8](3555-m8-untouched-ram-of-unpaged-guests-is-lent.md) | The untouched RAM of unpaged guests is lent |
+| [M9](3556-m9-a-failed-census-counts-as-no-guests.md) | A failed census counts as no guests |
+| [H1](3557-h1-libvirt-hangs-after-a-boot-without-the-drive.md) | libvirt hangs after a boot without the drive |
+| [N3856](3558-n3856-a-restart-beside-a-stopped-guest-swaps-out.md) | A restart beside a stopped guest swaps another out |
+| [G3](3600-g3-a-resume-kills-a-whole-guest.md) | Its resume kills a guest that has every page |
+| [G2](3602-g2-a-nesting-guest-arrives-paged.md) | A guest that uses SVM arrives paged, and is reset |
+| [G6](3604-g6-a-guest-without-nesting-is-stranded.md) | A guest that has lost nesting cannot be restored or migrated |
+| [H12](3605-h12-a-long-argument-crashes-the-launcher.md) | A long argument crashes the stand-in for QEMU |
+| [R5](3606-r5-stock-qemu-starts-it-and-the-switch-does-not.md) | A guest that stock QEMU starts does not start after `qemu enable` |
+| [U13](3607-u13-a-stranger-sets-a-migrating-guests-limits.md) | A stranger who knows a UUID sets a migrating guest's limits |
+| [G4](3650-g4-refusal-in-mid-handshake.md) | A refused request crashes, freezes or strands QEMU |
+| [G5](3652-g5-live-update-loses-a-swap-disk-guest.md) | A live update loses a guest that has a swap disk |
+| [R5](3653-r5-filter-refuses-harmless-devices.md) | The filter refuses devices that pin nothing |
+| [U1](3654-u1-live-update-of-an-earlier-guest.md) | A live update destroys a guest that release 0.3.0 started |
+| [G7](3700-g7-setup-takes-a-guests-disk.md) | `setup` takes a running guest's disk |
+| [G8](3701-g8-removal-freezes-guests.md) | Removing the package freezes paged guests |
+| [G9](3702-g9-a-drives-name-moves.md) | A drive's name moves, and the host advises erasing it |
+| [G11, U11](3703-g11-a-pause-passes-for-death.md) | A short pause passes for death in `host rm` and `pool rm` |
+| [G13](3704-g13-two-pool-nodes-on-one-machine.md) | Two pool nodes on one machine hold both copies |
+| [R3, R6](3705-r3-r6-added-nodes-and-false-reasons.md) | A trial's settings for an added node, and two false reasons about a device |
+| [U16](3706-u16-metrics-name-vms-to-strangers.md) | The metrics name each VM to any caller |
+| [G16, R8](3707-g16-assess-calls-a-wrong-ratio-safe.md) | `assess` calls a ratio safe on a wrong size, or on a watch that was cut short |
+| [R4](3708-r4-a-folder-hosts-disk-is-not-mounted.md) | Mounting its disk does not bring a folder's host back |
+| [R2](3709-r2-a-copied-drive-drops-presets.md) | The manual's change of drive drops all presets |
+| [N3710](3710-n3710-up-kills-a-real-clusters-daemons.md) | `up` kills the daemons of a cluster that `init` made |
+| [G10](3750-g10-a-reading-guest-makes-the-wrong-drive-final.md) | A guest that only reads makes a start on the wrong drive final |
+| [G14](3751-g14-a-retired-witness-revives-a-replaced-host.md) | A retired witness revives a replaced host |
+| [G15](3752-g15-a-cloned-pool-node-leaves-pages-on-one-copy.md) | A cloned pool node leaves pages on one copy |
+| [N3753](3753-n3753-a-restored-root-hides-living-guests.md) | A restored root makes a recovery take its guests for dead |
+| [N3754](3754-n3754-a-damaged-twin-holds-up-a-recovery.md) | A damaged pool copy beside a dead node holds up a recovery |
+| [R1](3800-r1-a-guest-loses-its-preset.md) | A guest loses its preset or its opt-out, or gets another guest's limits |
+| [R7](3801-r7-one-prometheus-for-two-clusters.md) | One Prometheus for two clusters pages for a healthy host |
+| [R9](3802-r9-advice-moves-a-dimm-alone.md) | `host advise` moves a DIMM without its guest |
+| [R10](3803-r10-two-http-headers-are-ignored.md) | The API ignores `Expect: 100-continue` and `Connection: close` |
+| [H3](3804-h3-an-aborted-or-slow-start.md) | A start that is given up fails the next, and a slow one loses its VM |
+| [H4](3805-h4-a-restore-hangs-every-start.md) | After a restore of etcd, a host without a pool hangs every start |
+| [H11](3806-h11-many-presets-hold-the-loop.md) | 16,384 presets starve the watchdog, and lengthen a reload's pause |
+| [H13](3807-h13-a-proxmox-snapshot-pulls-in-all-ram.md) | A Proxmox snapshot pulls in a guest's RAM |
+| [R4](3808-r4-two-procedures-fail-as-written.md) | Two procedures of the manual fail as written |
+| [R6](3809-r6-a-host-without-a-pool-waits-for-it.md) | A host without a pool is said to wait for it |
+| [H5](3810-h5-a-torn-log-stops-a-standalone-host.md) | One power cut can make a standalone host wait for an order |
+| [H7](3811-h7-a-stopped-hosts-freed-pages-keep-the-pool-full.md) | A stopped host's freed pages keep an overbooked pool full |
+| [H2](3812-h2-starts-are-refused-after-a-mass-exit.md) | Starts are refused just after many guests have ended |
+| [H6](3813-h6-pool-reads-block-other-vms-writes.md) | Slow pool reads block other VMs' writes |
+| [H8](3814-h8-a-slow-etcd-refuses-or-holds-writes.md) | A slow etcd refuses writes, and a silent member holds them up |
+| [H9](3815-h9-peers-do-not-know-a-slow-pool-node.md) | Repair and rebalancing use a slow pool node |
+| [H10](3816-h10-a-full-pool-with-slow-flushes-crawls.md) | A full pool with slow flushes takes few writes |
+| [N3850](3850-n3850-a-saved-domain-is-refused-for-an-obstacle.md) | A saved domain is refused for a device that it was given while it ran |
+| [N3851](3851-n3851-rm-retires-a-node-that-others-hear.md) | `host rm --force` retires a host that the cluster hears |
+| [N3852](3852-n3852-a-reboot-stops-etcd-under-the-guests.md) | An orderly reboot stops etcd under a standalone host's guests |
+| [N3853](3853-n3853-a-promotion-seals-a-page-for-no-guest.md) | A promotion after a recovery seals a page for no guest |
+| [N3854](3854-n3854-a-parallel-migration-freezes-the-host.md) | A parallel migration freezes its guest, and the host's others |
+| [N3855](3855-n3855-first-read-at-the-file-limit.md) | A first read at the limit on open files ends the guest |
+| [N3857](3857-n3857-a-cleared-page-is-taken-for-a-stray.md) | A page that the guest has cleared gets its old contents back |
+| [N3858](3858-n3858-a-lease-ends-without-a-stranger.md) | A guest's RAM loses its lease although nobody has opened it |
+| [N3860, N3861, N3862](3860-n3860-n3861-n3862-three-gaps-in-the-fixes-of-migrations.md) | Three gaps in the fixes of migrations |

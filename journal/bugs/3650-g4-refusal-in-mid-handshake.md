@@ -23,6 +23,8 @@ The refusal was a failed `sendmsg()`. By then QEMU has made the device and often
 
 Reading QEMU for other ways to hand over the RAM gave rows that no list had: `cryptodev-vhost-user`, `passt` with `vhost-user=on`, and libblkio's drivers.
 
+An independent tester (a model) then got `cpr-transfer` past the launcher with the long spelling of `-global`. That is fixed as [N3862](3860-n3860-n3861-n3862-three-gaps-in-the-fixes-of-migrations.md).
+
 ## Test
 
 `hazards_test` asks one running Linux guest for each row in both monitors, and for every device of those families that its QEMU lists. Nothing in QEMU may have changed after any of them. It then checks the guest's words, saves it, restores it and migrates it. Without the fix, QEMU 7.2 aborts. It passes with 7.2, 10.0.13 and 11.1.4, and so does its test of Debian's `microvm` build, which has no modules.

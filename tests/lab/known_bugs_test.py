@@ -30,6 +30,7 @@ class Mark(unittest.TestCase):
 class KnownIssues(unittest.TestCase):
     def test_they_are_the_marked_bugs_and_those_that_say_why_they_have_no_test(self) -> None:
         sources = [file for folder in ("src", "lab", "tests") for file in (ROOT / folder).rglob("*_test.[cp][cy]")]
+        sources += [file for folder in ("kernels", "limits") for file in (ROOT / "tests" / folder).glob("*.py")]
         marked = {name.lower() for file in sources for name in re.findall(r'known_bug\(\s*"([^"]+)"', file.read_text())}
         marked |= {name.lower() for name, _ in KNOWN_BUGS.values()}
         issues = (ROOT / "docs/known-issues.md").read_text()

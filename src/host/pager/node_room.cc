@@ -88,6 +88,8 @@ NodeRoom NodeRoom::for_next(uint32_t pages) {
   Result<NodeMemories> nodes = read_allowed_nodes();
   lock.lock();
   state.has_been_read = true;
+  // Otherwise each fault would read again, on a machine so busy that a reading takes that long.
+  state.expiry = std::chrono::steady_clock::now() + kNodeReadingTime;
   if (!nodes) {
     state.room.safe.reset();
     return state.room;

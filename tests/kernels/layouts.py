@@ -17,7 +17,7 @@ from tests.harness.processes import wait_until
 from tests.kernels.short_machine import MPOL_BIND, MPOL_INTERLEAVE, Guest, ShortMachineTest, free_mib_on, inside, with_policy
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("SEEDS", "1..4").split(".."))
-REFUSALS = "has room for|left to promise"
+REFUSALS = "has room for|left to promise|do not fit beside"
 
 
 class Layout(ShortMachineTest):

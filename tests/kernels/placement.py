@@ -59,7 +59,7 @@ class Placement(unittest.TestCase):
         self.pass_unit_tests("VictimsPlace.InTheKernelsSwapIsNoPin")
 
     def test_a_guest_that_is_bound_to_a_node_leaves_that_node_its_reserve(self) -> None:
-        cluster = self.enterContext(Cluster(sharing="machine", etcd_nodes=1, pool_nodes=0, host_nvm="384MiB"))
+        cluster = self.enterContext(Cluster(sharing="machine", etcd_nodes=1, pool_nodes=0, host_nvm="416MiB"))
         node_1 = ctypes.c_ulong(0b10)
 
         def bind(address: int, size: int) -> None:

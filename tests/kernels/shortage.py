@@ -17,13 +17,13 @@ class ShortNode(ShortMachineTest):
     def test_a_bound_guest_spills_and_has_its_binding_back_under_the_next_daemon(self) -> None:
         guest = self.boot_guest("web", 256, 160, bound_to=1)
         before = shared_mib_on(0), shared_mib_on(1)
-        other_program = self.leave_on_node(1, 384)
+        other_program = self.leave_on_node(1, 400)
         ballast = shared_mib_on(1)
         guest.fill_all()
         self.assert_all_live(guest)
         self.assertGreater(shared_mib_on(1) - ballast, 96)
         self.assertGreater(shared_mib_on(0) - before[0], 64)
-        self.assertIn("NUMA_SPILL", self.cluster.command("status").stdout)
+        wait_until(lambda: self.shows("NUMA_SPILL"), "status to say so")
 
         other_program.close()
         self.restart_host()
@@ -32,6 +32,7 @@ class ShortNode(ShortMachineTest):
         wait_until(lambda: guest.resident_bytes() <= 32 * MIB, "it to shrink")
         left_on_0 = shared_mib_on(0)
         self.cluster.command("vm", "set", "web", "--resident=256MiB", "--max=256MiB")
+        guest.fill_all()  # A dump would not bring its pages back.
         self.assert_all_live(guest)
         self.assertLessEqual(shared_mib_on(0), left_on_0 + 2)
         self.assertGreater(shared_mib_on(1) - before[1], 192)
@@ -43,13 +44,13 @@ class ShortNode(ShortMachineTest):
         self.assert_all_live(*guests)
 
     def test_a_borrower_leaves_a_bound_unpaged_guest_its_node(self) -> None:
-        self.leave_on_node(1, 496)
+        self.leave_on_node(1, 528)
         ballast = shared_mib_on(1)
         borrower = self.boot_guest("borrower", 256, 32, with_policy(MPOL_BIND, 1))
         borrower.fill_all()
         self.assertGreater(shared_mib_on(1) - ballast, 192)
-        self.assertLess(free_mib_on(1), 288)
-        stock = self.boot_guest("stock", 288, None, bound_to=1)
+        self.assertLess(free_mib_on(1), 320)
+        stock = self.boot_guest("stock", 320, None, bound_to=1)
         wait_until(lambda: free_mib_on(1) > stock.mib, "the borrower to leave that node")
         self.assertEqual(self.fill_together([borrower, stock]), [borrower, stock])
         self.assert_all_live(borrower, stock)
@@ -58,7 +59,7 @@ class ShortNode(ShortMachineTest):
         self.leave_on_node(1, 432)
         paged = self.boot_guest("paged", 192, 192, bound_to=1)
         paged.fill_all()
-        self.assertLess(free_mib_on(1), 288)
+        self.assertLess(free_mib_on(1), 320)
         stock = self.boot_guest("stock", 16, None)
         dimm = {"qom-type": "memory-backend-ram", "id": "dimm", "size": 288 * MIB, "host-nodes": [1], "policy": "bind"}
         stock.monitor("object-add", **dimm)

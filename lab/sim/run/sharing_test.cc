@@ -300,6 +300,7 @@ TEST(MachineLoan, WithOrWithoutThePoolItGrowsOnlyAsFarAsLocalNvmCouldTakeItBack)
     return (sim.budget().budget_bytes() - sim.budget().entitled_bytes()) / kPageSize;
   };
   EXPECT_LT(loans(), kNvmPages);
+  EXPECT_GT(loans(), kNvmPages / 2);
   for (PoolServer* node : sim.cluster.pool()) node->kill();
   EXPECT_LT(loans(), kNvmPages);
   EXPECT_GT(loans(), kNvmPages / 2);

@@ -52,6 +52,8 @@ Task<Result<>> Host::run_daemon() {
   const bool may_be_old = disk_went_back && !computer().rollback_marker.counter;
   for (auto& [name, tenant] : tenants) tenant.model.disk_may_be_old |= may_be_old;
   may_lack_last_moves_ |= may_be_old;
+  // A script may swap the disk without telling the model.
+  has_had_other_disk_ |= disk_went_back || is_moving_ || !computer().disk.before_last_harm().is_new;
   if (preloaded_ && !co_await preloaded_->journal.open()) preloaded_.reset();
   daemon_ = std::make_unique<Daemon>(*this, computer().machine());
   const Result<> started = co_await daemon_->shard.start();
@@ -144,6 +146,10 @@ void Host::on_open(Daemon& daemon, const VmBackends& vm) {
       model.min_quota = std::min(model.min_quota, space.spec().quota_bytes() / kPageSize);
       model.max_quota = std::max(model.max_quota, space.spec().quota_bytes() / kPageSize);
     }
+    // A memory guest may then exceed its limit, and waits for a lost page.
+    if (tenant->second.behavior.resident_pages > 0 && vm.memory.cache.may_be_on_wrong_disk() &&
+        !has_had_other_disk_)
+      violation("lost data: {} has recovered, though it never had another disk", this->name());
     tenant->second.attach(daemon.loop, vm);
   } else {
     unwanted_.insert(name);

@@ -115,6 +115,7 @@ class Host final : public Node {
   ShardOptions options_;
   // Its operator gives --take-over until it has served on a copy of its disk, which may be old.
   bool is_moving_ = false;
+  bool has_had_other_disk_ = false;   // By a fault or a move, at any time.
   bool may_lack_last_moves_ = false;  // It was started on an old disk, without its rollback marker.
   bool may_have_old_vms_ = false;     // An order has said that its list of VMs may be out of date.
   std::deque<std::pair<pb::VmSpec, GuestBehavior>> orders_;

@@ -197,6 +197,15 @@ class DoctoredHistories(unittest.TestCase):
         self.assertEqual(self.broken(events=[*waits, shown(20), shown(35, page=8)]), "P37")
         self.assertEqual(self.broken(events=[guest(), shown(7)]), "P91")
 
+    def test_it_may_wait_for_its_hosts_lost_disk_only_until_the_next_write(self) -> None:
+        problem = dict(code="PAGE_UNREADABLE", node="host/0", detail="vm waits for page 7")
+        waits = [guest(ended=50), *(status(t, problems=[problem]) for t in range(9, 50))]
+        self.assertEqual(self.broken(events=[*waits, loss(6)]), "")
+        self.assertEqual(self.broken(write(2, 48, 49), events=[*waits, loss(6)]), "")
+        self.assertEqual(self.broken(write(2, 9, 10), events=[*waits, loss(6)]), "P54 P91")
+        for other in loss(6, None), loss(6) | dict(why="host discard-pages"):
+            self.assertEqual(self.broken(events=[*waits, other]), "P54 P91")
+
     def test_what_commands_say(self):
         self.assertEqual(self.broken(events=[status(5, granted=101)]), "P19")
         self.assertEqual(self.broken(events=[status(5, vms=[])]), "P48")

@@ -252,14 +252,17 @@ class Verdict:
     def waits_for_damage(self, vm, start, end, losses):
         """The seconds in which `status` showed that a guest waits for a lost or damaged page. The latter is charged to the bad blocks."""
         seconds = set()
+        # A lost disk may come back until its host's next change.
+        lost_disks = [(loss, self.first_write_after(vm.host, loss["t"]) + NOTICE_S) for loss in losses
+                      if loss["node"] == vm.host and loss["pages"] == NEVER and loss["why"] != "host discard-pages"]
         for sample in (sample for sample in self.events["status"] if start < sample["began"] and sample["t"] < end):
             for problem in sample["status"]["problems"]:
                 named = problem["code"] == "PAGE_UNREADABLE" and re.match(rf"{vm.name} waits for page (\d+)", problem["detail"])
                 if not named or self.conditions.failed_for(vm.host, sample["began"] - NOTICE_S, sample["t"]):
                     continue
-                if any(loss["t"] < sample["t"] and loss["pages"] == NEVER for loss in losses):  # Its disk may yet come back.
+                if any(loss["t"] < sample["t"] and sample["began"] < until for loss, until in lost_disks):
                     seconds.add(int(sample["t"]))
-                elif any(loss["t"] < sample["t"] for loss in losses):
+                elif any(loss["t"] < sample["t"] and loss["pages"] < NEVER for loss in losses):
                     seconds.add(int(sample["t"]))
                     self.damaged[vm.host][vm.serial, start].add(range(int(named[1]), int(named[1]) + 1))
                 else:
@@ -267,6 +270,11 @@ class Verdict:
         if seconds:
             self.allowed["a guest waits for a damaged page, and status says so"] += 1
         return seconds
+
+    def first_write_after(self, host: str, t: float) -> float:
+        """When the host first acknowledged one that was sent after `t`."""
+        return min((request.done for request in self.history.requests
+                    if request.kind == WRITE and request.error == 0 and request.sent > t and self.vms[request.vm].host == host), default=NEVER)
 
     def check_status(self):
         for sample in self.events["status"]:

@@ -48,3 +48,7 @@ The two expected failures now pass, and Spin finds no stale page. [N2462](2462-n
 
 - **An external etcd** begins no era, and knows no revocation. If it is restored unannounced to between the former machine's last contact and the move, that machine serves again (`SilentRestore.NorThatOfAHostWithoutAPool`, expected to fail). `--take-over` states that risk, but a clone's move has no order. The same fix would need an order at each restart of the daemon. Left to try: refusing swap disks on such a host. A host with a pool [is safe](3751-g14-a-retired-witness-revives-a-replaced-host.md).
 - By reading: a replaced machine without swap disks starts without an order. If it then changes something, it can make its forgotten successor's disk look old.
+
+## The attack on the order
+
+An independent tester (a model) started a guest while etcd rebooted, on a host that had no swap disk. Its new VM counted as one until the guest attached, so the host asked for the order, and that start and all later ones hung. Only named VMs count now, also unused ones, since a successor may have written to them. While the order is due, a new VM is refused by name instead of waiting, also after a restore (H4). `HostWithoutSwapDisks.NorIfAGuestStartsJustAsEtcdReturns` and `HostWithoutAPool.RefusesAGuestsStartByNameUntilItHasItsOrder` show both.

@@ -39,3 +39,7 @@ Demanding two nodes would have kept the old bound of one silent node after a res
 ## What is left
 
 A host without a pool that was added after the backup leaves no trace, and nor does a record that etcd loses unannounced. Only refusing every new name until an order would be safe then. No page is lost or wrong: the two VMs have different ids, keys and sockets. But a command that gives only the name reaches the newer VM, so `vm rm` should have `--id`.
+
+## The attack on the second fix
+
+An independent tester (a model) started a guest in a VM that was about to be taken back, which stopped that guest. A VM is now opened only once its name is recorded (`UnrecordedName.TakesNoGuestBeforeThat`).

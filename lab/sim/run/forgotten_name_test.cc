@@ -82,6 +82,20 @@ TEST_F(UnrecordedName, IsNotGivenWhileThePoolIsAway) {
   }
 }
 
+TEST_F(UnrecordedName, TakesNoGuestBeforeThat) {
+  cut_pool(3);
+  pb::VmSpec spec;
+  spec.set_name(Rival::kVm);
+  spec.set_size_bytes(kPageSize);
+  spec.set_quota_bytes(kPageSize);
+  Scope adding;
+  adding.spawn([](Task<Result<>> task) -> Task<> {
+    const Result<> added = co_await task;
+    EXPECT_TRUE(!added && added.error().message.contains("is not added"));
+  }(first.shard->add_vm(spec)));
+  EXPECT_FALSE(world.run_until([&] { return first.has_vm(); }, 60s));
+}
+
 TEST_F(UnrecordedName, ButOnePoolNodeIsEnough) {
   cut_pool(2);
   world.run_for(20s);

@@ -1,6 +1,7 @@
 // Two machines never pass for one. Where nothing can tell them apart, an operator must.
 #include <gmock/gmock.h>
 
+#include "host/swap/vm_mode.h"
 #include "sim/run/test_known_bug.h"
 #include "sim/run/test_rivals.h"
 
@@ -127,6 +128,46 @@ TEST(HostWithoutSwapDisks, NeedsNoOrderAfterAColdStartOfEtcd) {
   run.world.etcd.begin_era(EraCause::cold_start);
   run.first.start();
   EXPECT_TRUE(run.first.comes_up() && run.first.add_vm() && run.first.write(2));
+}
+
+Result<> add_transient_vm(Rivals& run) {
+  pb::VmSpec spec;
+  spec.set_name(fmt::format("guest{}0", kTransientMark));
+  spec.set_size_bytes(kPageSize);
+  spec.set_quota_bytes(kPageSize);
+  std::optional<Result<>> added;
+  Scope adding;
+  adding.spawn([](Task<Result<>> task, auto& result) -> Task<> { result = co_await task; }(
+                                                         run.first.shard->add_vm(spec), added));
+  run.world.run_until([&] { return added.has_value(); }, 40s);
+  return added.value_or(fail(Code::io, "it hangs"));
+}
+
+TEST(HostWithoutSwapDisks, NorIfAGuestStartsJustAsEtcdReturns) {
+  Rivals run(0);
+  ASSERT_TRUE(run.first.remove_vm());
+  run.world.etcd.down = true;
+  run.world.run_for(60s);
+  run.world.etcd.begin_era(EraCause::cold_start);
+  run.world.etcd.down = false;
+  EXPECT_TRUE(add_transient_vm(run));
+}
+
+TEST(HostWithoutAPool, RefusesAGuestsStartByNameUntilItHasItsOrder) {
+  for (const Duration since_etcd_is_back : {0s, 10s}) {
+    Rivals run(0);
+    run.world.etcd.down = true;
+    run.world.run_for(60s);
+    run.world.etcd.begin_era(EraCause::cold_start);
+    run.world.etcd.down = false;
+    run.world.run_for(since_etcd_is_back);
+    const Result<> refused = add_transient_vm(run);
+    ASSERT_FALSE(refused);
+    EXPECT_THAT(refused.error().message, HasSubstr("waits for an operator"));
+    ASSERT_TRUE(run.first.shard->override_start(pb::TRUST_DISK));
+    run.world.run_for(2s);
+    EXPECT_TRUE(add_transient_vm(run));
+  }
 }
 
 // A pool of two. The first machine and pool/1 are cut off, and that node is replaced by force.

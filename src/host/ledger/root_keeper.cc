@@ -1,6 +1,7 @@
 // The part of the Ledger that writes its root in etcd: rules 3, 4 and 11 of lab/spec/ledger.md.
 #include "base/rare_path.h"
 #include "host/ledger/ledger.h"
+#include "host/ledger/named_swap_disks.h"
 #include "host/ledger/tuning.h"
 #include "registry/era.h"
 #include "registry/tuning.h"
@@ -95,8 +96,9 @@ Task<Result<>> Ledger::update_root() {
   const bool may_have_rival =
       roll_call_ && is_without_pool() && !roll_call_->has_order && !lease_.is_held();
   // ORDER_FOR_A_FORGOTTEN_SET and ORDER_AFTER_A_COLD_START: the successor may be down or cut off.
-  const bool needs_order = may_have_rival && (has_gone_back(stored) ||
-                                              (!owner_.is_standalone && index_.has_swap_disks()));
+  const bool needs_order =
+      may_have_rival &&
+      (has_gone_back(stored) || (!owner_.is_standalone && has_named_swap_disks(index_)));
   const bool awaits_rival =
       needs_order || (may_have_rival && asked_at < roll_call_->began + tuning::kRivalAnswerTime);
   if (!awaits_rival) roll_call_.reset();

@@ -4,6 +4,7 @@
 
 #include "base/rare_path.h"
 #include "format/manifest.h"
+#include "host/ledger/named_swap_disks.h"
 #include "host/ledger/timeline.h"
 #include "host/ledger/tuning.h"
 #include "host/recovery/tuning.h"
@@ -285,7 +286,7 @@ Result<Evidence> Start::gather() {
       .state = index_.start_state(),
       .witness_set = decode(index_.witness_sets().current().number()),
       .has_vms = !index_.vms().empty(),
-      .has_swap_disks = index_.has_swap_disks(),
+      .has_swap_disks = has_named_swap_disks(index_),
       .has_drops = index_.drops().committed() > index_.drops().settled(),
       .marker = missed_change_ > marker.value_or(CommitCounter{}) ? missed_change_ : marker,
       .is_own_marker = journal_.has_own_marker()};

@@ -129,6 +129,7 @@ Task<Result<>> Admission::one_at_a_time(Task<Result<>> work) {
 
 Task<Result<>> Admission::add_now(pb::VmSpec spec) {
   if (const auto valid = validate(spec); !valid) co_return valid;
+  if (const auto able = check_no_order_is_due(); !able) co_return able;
   spec.set_id(loop_.random());
   spec.set_owner(std::to_underlying(options_.owner));
   *spec.mutable_admission() = encode(Serial{ledger_.epoch(), ++admissions_});
@@ -144,15 +145,36 @@ Task<Result<>> Admission::add_now(pb::VmSpec spec) {
   add_vm(change, spec, PageLocation::zero());
   index_writer_.append(change);
   co_await index_writer_.durable();
-  co_await ledger_.record(kNever);
+  const Result<> recorded = co_await record_new_vm(spec);
+  // Only now can a guest start in it, so none is there if it is taken back.
   open(*index_.find(VmId{spec.id()}));
+  if (!recorded) {
+    rare_path<"host: a new VM is taken back, since nobody has recorded it">();
+    std::ignore = co_await remove_now(spec.name(), /*is_abandoned=*/false);
+  } else if (is_transient(spec)) {
+    co_await record_in_manifest();
+  }
+  co_return recorded;
+}
+
+// Without a pool, nothing is recorded until that order.
+Result<> Admission::check_no_order_is_due() const {
+  if (!ledger_.is_without_pool() || !ledger_.awaits_order()) return {};
+  return fail(Code::unreachable, fmt::format("no VM is added while the host waits for {}; see "
+                                             "`tierswap status`",
+                                             ledger_.roll_call_waits_for()));
+}
+
+Task<Result<>> Admission::record_new_vm(pb::VmSpec spec) {
+  while (!co_await ledger_.record(
+      ledger_.is_without_pool() ? loop_.now() + tuning::kRecordRetryDelay : kNever)) {
+    if (const Result<> may_come = check_no_order_is_due(); !may_come) co_return may_come;
+  }
+  if (is_transient(spec)) co_return {};
+  // Only the pool can keep a restored etcd from giving the name again; see name_check.h.
   const uint64_t manifest = publish_manifest();
   co_await ledger_.await_manifest(manifest);
-  if (is_transient(spec) || ledger_.has_any_node_manifest(manifest)) co_return {};
-
-  // Only the pool can keep a restored etcd from giving the name again; see name_check.h.
-  rare_path<"host: a VM is taken back, since no pool node has its name">();
-  std::ignore = co_await remove_now(spec.name(), /*is_abandoned=*/false);
+  if (ledger_.has_any_node_manifest(manifest)) co_return {};
   co_return fail(Code::unreachable,
                  fmt::format("VM {} is not added, since no pool node has recorded its name; try "
                              "again when the host reaches one",

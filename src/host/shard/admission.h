@@ -53,6 +53,8 @@ class Admission {
  private:
   Task<Result<>> one_at_a_time(Task<Result<>> work);
   Task<Result<>> add_now(pb::VmSpec spec);
+  Result<> check_no_order_is_due() const;
+  Task<Result<>> record_new_vm(pb::VmSpec spec);
   Task<Result<>> remove_now(std::string name, bool is_abandoned);
   Task<Result<>> set_quota_now(std::string name, uint64_t quota_bytes,
                                std::optional<uint64_t> swap_rate_bytes);

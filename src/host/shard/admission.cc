@@ -78,7 +78,7 @@ Admission::Admission(Machine machine, const ShardOptions& options, uint32_t inca
       callbacks_(std::move(callbacks)),
       idle_(machine.loop) {
   for (auto& [id, state] : index_.vms()) {
-    if (!state.is_being_removed) open(state);
+    if (!state.is_being_removed) open(callbacks_.make(state));
   }
   last_removal_ = publish_manifest();
   for (const auto& [id, state] : index_.vms()) {
@@ -145,9 +145,11 @@ Task<Result<>> Admission::add_now(pb::VmSpec spec) {
   add_vm(change, spec, PageLocation::zero());
   index_writer_.append(change);
   co_await index_writer_.durable();
-  const Result<> recorded = co_await record_new_vm(spec);
+  Result<> recorded = co_await record_new_vm();
+  std::unique_ptr<Vm> vm = callbacks_.make(*index_.find(VmId{spec.id()}));
+  if (recorded && !is_transient(spec)) recorded = co_await record_name(spec.name());
   // Only now can a guest start in it, so none is there if it is taken back.
-  open(*index_.find(VmId{spec.id()}));
+  open(std::move(vm));
   if (!recorded) {
     rare_path<"host: a new VM is taken back, since nobody has recorded it">();
     std::ignore = co_await remove_now(spec.name(), /*is_abandoned=*/false);
@@ -165,20 +167,23 @@ Result<> Admission::check_no_order_is_due() const {
                                              ledger_.roll_call_waits_for()));
 }
 
-Task<Result<>> Admission::record_new_vm(pb::VmSpec spec) {
+Task<Result<>> Admission::record_new_vm() {
   while (!co_await ledger_.record(
       ledger_.is_without_pool() ? loop_.now() + tuning::kRecordRetryDelay : kNever)) {
     if (const Result<> may_come = check_no_order_is_due(); !may_come) co_return may_come;
   }
-  if (is_transient(spec)) co_return {};
-  // Only the pool can keep a restored etcd from giving the name again; see name_check.h.
+  co_return {};
+}
+
+// Only the pool can keep a restored etcd from giving the name again; see name_check.h.
+Task<Result<>> Admission::record_name(std::string name) {
   const uint64_t manifest = publish_manifest();
   co_await ledger_.await_manifest(manifest);
   if (ledger_.has_any_node_manifest(manifest)) co_return {};
   co_return fail(Code::unreachable,
                  fmt::format("VM {} is not added, since no pool node has recorded its name; try "
                              "again when the host reaches one",
-                             spec.name()));
+                             name));
 }
 
 Task<Result<>> Admission::remove_now(std::string name, bool is_abandoned) {
@@ -471,7 +476,11 @@ void Admission::release_unneeded_backing() {
   reservation_may_differ_ = true;
 }
 
-void Admission::open(VmState& state) { vms_.emplace(state.spec.name(), callbacks_.open(state)); }
+void Admission::open(std::unique_ptr<Vm> vm) {
+  callbacks_.on_open(*vm);
+  const std::string name = vm->spec().name();
+  vms_.emplace(name, std::move(vm));
+}
 
 // Copies the list of VMs to the registry whenever the two may differ, and now and then regardless.
 // That takes a request for each VM, so after a mere change of the reservation only that is copied,

@@ -25,7 +25,8 @@ class Admission {
  public:
   // The shard's part in opening a VM, which includes telling the front ends, and in closing it.
   struct Callbacks {
-    std::function<std::unique_ptr<Vm>(VmState&)> open;
+    std::function<std::unique_ptr<Vm>(VmState&)> make;
+    std::function<void(Vm&)> on_open;  // Guests can reach it from then on.
     std::function<void(SwapSpace&)> on_close;
   };
   using Vms = std::map<std::string, std::unique_ptr<Vm>>;
@@ -54,7 +55,8 @@ class Admission {
   Task<Result<>> one_at_a_time(Task<Result<>> work);
   Task<Result<>> add_now(pb::VmSpec spec);
   Result<> check_no_order_is_due() const;
-  Task<Result<>> record_new_vm(pb::VmSpec spec);
+  Task<Result<>> record_new_vm();
+  Task<Result<>> record_name(std::string name);
   Task<Result<>> remove_now(std::string name, bool is_abandoned);
   Task<Result<>> set_quota_now(std::string name, uint64_t quota_bytes,
                                std::optional<uint64_t> swap_rate_bytes);
@@ -66,7 +68,7 @@ class Admission {
   Task<bool> await_journal_room();
   uint64_t backing() const;
   void release_unneeded_backing();
-  void open(VmState& state);
+  void open(std::unique_ptr<Vm> vm);
   Task<> registry_sync_loop();
   Task<> discard(VmId id);
   const VmState* find_living(VmId id) const;

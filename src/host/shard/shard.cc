@@ -107,7 +107,8 @@ struct Shard::Parts {
   void serve();
   Task<> forget_checked_runs();
   Task<std::string> record_again(uint64_t restore);
-  std::unique_ptr<Vm> open_vm(VmState& state);
+  std::unique_ptr<Vm> make_vm(VmState& state);
+  void open_vm(Vm& vm);
   Task<> step_down(bool is_disk_old, std::string reason);
   Future<> commit_start_state(pb::HostChange change = {});
 };
@@ -295,7 +296,9 @@ void Shard::Parts::serve() {
   releaser.emplace(loop, index, index_writer, *links, pool->uploader, *ledger, *reclaimer);
   admission.emplace(
       machine, options, journal.counter().incarnation, index, index_writer, *links, pool->credit,
-      *ledger, Admission::Callbacks{std::bind_front(&Parts::open_vm, this), callbacks.on_close});
+      *ledger,
+      Admission::Callbacks{std::bind_front(&Parts::make_vm, this),
+                           std::bind_front(&Parts::open_vm, this), callbacks.on_close});
   // The pool does not count, since it may be away just when a loan is due.
   budget.set_swap_room([this] {
     return std::max<int64_t>(local.spare_bytes(), 0) / static_cast<int64_t>(kMaxRecordBytes);
@@ -320,11 +323,13 @@ Task<std::string> Shard::Parts::record_again(uint64_t restore) {
   co_return "";
 }
 
-std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
-  auto vm = std::make_unique<Vm>(machine.loop, state, version_seed, index_writer, dram, *reader,
-                                 *writer, *promoter, *releaser, throttle, stats.swaps);
-  callbacks.on_open(vm->backends(*policy, budget, eviction_window, lease));
-  return vm;
+std::unique_ptr<Vm> Shard::Parts::make_vm(VmState& state) {
+  return std::make_unique<Vm>(machine.loop, state, version_seed, index_writer, dram, *reader,
+                              *writer, *promoter, *releaser, throttle, stats.swaps);
+}
+
+void Shard::Parts::open_vm(Vm& vm) {
+  callbacks.on_open(vm.backends(*policy, budget, eviction_window, lease));
 }
 
 // Another run of this shard may have been a start which changed nothing. So unless this disk is

@@ -25,6 +25,7 @@ In these cases the guest still ended even with the patch:
 | The daemon is down at the exec, or `vm unpage` has released the guest | Nobody else has the RAM's file, so Linux frees it |
 | The RAM is in several blocks | They lie end to end in the order of their mapping, and the old library has not noted which is which |
 | A DIMM was plugged in | It has a VM of its own, and the next QEMU maps it as an ordinary block. A first version lacked this check, and did not end such a guest |
+| The guest has 32 MiB of untouched display memory, or the next QEMU is started through `tierswap run` or a wrapper that first runs another program | An independent tester (a model) showed each twice. The guest is ended |
 | A prefetch lands during the exec | The install does nothing, and the pager then counts the page as resident. The daemon sees that its flags and the file disagree. This was only read |
 
 ## Test

@@ -72,6 +72,10 @@ class SwappingGuest(TwoHostsTest):
             self.assertIn("error", job)
             guest.monitor("job-dismiss", id=mode)
             self.check_memory(guest)
+        if not modes:  # Only the cache was in the way.
+            guest.monitor("migrate-set-capabilities", capabilities=[{"capability": "xbzrle", "state": False}])
+            guest.monitor("migrate", uri="exec:cat >/dev/null")
+            wait_until(lambda: guest.monitor("query-migrate")["status"] == "completed", "a save without the cache")
 
     def test_one_without_those_options_lives_through_a_real_update_and_then_a_restart(self) -> None:
         if "cpr-exec" not in modes_of_qemu():

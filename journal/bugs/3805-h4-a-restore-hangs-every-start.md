@@ -1,8 +1,8 @@
 # H4: After a restore of etcd, a host without a pool hangs every start
 
-An independent tester (a model) found it. **It is open:** no fix has been tried.
+An independent tester (a model) found it. **It is half fixed:** the start is now refused after 30 s, with the order named, and holds up no other change. It still does not succeed.
 
-## How it shows, and why
+## How it showed in 0.4.0, and why
 
 `status` says that only swap disks wait for `trust-disk`. Yet a paged domain neither starts nor fails, and every other change of that host is refused as busy.
 
@@ -10,7 +10,7 @@ An independent tester (a model) found it. **It is open:** no fix has been tried.
 
 ## A fix to try
 
-Let a paged guest start without the root, as `status` implies. At the least, bound the wait and name the order.
+Let a paged guest start without the root, as `status` implies.
 
 ## Test
 

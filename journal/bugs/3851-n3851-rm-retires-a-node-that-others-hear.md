@@ -14,4 +14,4 @@ The simulator leaves this check out on purpose. It retires living hosts to show 
 
 **Cost.** Removing a silent host takes 4 to 6 s longer, and up to 17 s in all if it has only just died (paper). A node that runs and cannot be reached must be stopped, or its key revoked, before it can be retired.
 
-**Limits.** An idle host without a pool writes nothing that the command could see. Pool nodes of 0.4.0 do not say whom they hear.
+**Limits.** An idle host without a pool writes nothing that the command could see. Pool nodes of 0.4.0 do not say whom they hear, and the command takes that for "nobody": an independent tester (a model) retired a living, idle host that way during an upgrade, in 2 runs of 2. It should refuse, or say that it could not ask.

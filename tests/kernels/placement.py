@@ -78,7 +78,7 @@ class Placement(unittest.TestCase):
         for page in range(guest.pages):
             guest.write(page, b"full" * (PAGE // 4))
         on_node_1 = shared_mib_on(1) - before
-        self.assertTrue(32 < on_node_1 < 224, on_node_1)
+        self.assertTrue(64 < on_node_1 < 224, on_node_1)
 
     def test_new_and_returning_pages_follow_the_guests_cpuset(self) -> None:
         cluster = self.enterContext(Cluster(sharing="none", etcd_nodes=1, pool_nodes=0))

@@ -30,6 +30,7 @@ class ShortNode(ShortMachineTest):
         wait_until(lambda: self.cluster.vm("web")["resident_limit_bytes"] > 0, "it to attach again")
         self.cluster.command("vm", "set", "web", "--quota=256MiB", "--resident=32MiB", "--max=32MiB")
         wait_until(lambda: guest.resident_bytes() <= 32 * MIB, "it to shrink")
+        self.assert_all_live(guest)
         left_on_0 = shared_mib_on(0)
         self.cluster.command("vm", "set", "web", "--resident=256MiB", "--max=256MiB")
         guest.fill_all()  # A dump would not bring its pages back.

@@ -261,6 +261,16 @@ class DoctoredLives(unittest.TestCase):
         self.assertEqual(self.verdict(frames=shrinking + [(9, 10, 4, 4)], limits=lower), "")
         self.assertEqual(self.verdict(frames=shrinking + [(9, 10, 4, 5)], limits=lower), "over the limit")
 
+    def test_a_lost_disk_excuses_one_small_and_short_excess(self) -> None:
+        wipe = [fault("wipe", "host/0", 5, 6)]
+        self.assertEqual(self.verdict(frames=[(7, 8, 10, 90)], faults=wipe), "")
+        self.assertEqual(self.verdict(frames=[(7, 8, 10, 11)], faults=[fault("rollback", "host/0", 5, 6)]), "")
+        self.assertEqual(self.verdict(frames=[(49, 50, 10, 11)], faults=[*wipe, fault("kill", "host/0", 8, 48)]), "")
+        for frames in [(7, 8, 10, 91)], [(3, 4, 10, 11)], [(49, 50, 10, 11)]:
+            self.assertEqual(self.verdict(frames=frames, faults=wipe), "over the limit")
+        for other in fault("kill", "host/0", 5, 6), fault("corrupt", "host/0", 5, 6), fault("wipe", "pool/0", 5, 6), fault("wipe", "host/0", 0, 0.4):
+            self.assertEqual(self.verdict(frames=[(7, 8, 10, 11)], faults=[other]), "over the limit")
+
     def test_budgets(self):
         def verdict(*holdings, faults=()):
             history = History([write(1, 1, 2), read(1, 3, 4)], holdings=[(at, "host/0", *held) for at, *held in holdings])

@@ -1,4 +1,4 @@
-"""Judges the lives of memory guests. No fault excuses wrong contents, or a frame beyond the limit."""
+"""Judges the lives of memory guests. No fault excuses wrong contents, and only a lost disk a frame beyond the limit."""
 
 import math
 import re
@@ -6,8 +6,11 @@ from bisect import bisect_left
 from collections import defaultdict
 from types import SimpleNamespace
 
-from tests.audit.excuses import LONGEST_WAIT_S
+from tests.audit.excuses import LONGEST_WAIT_S, Excuses
+from tests.audit.history import Life
 from tests.audit.stamps import GARBAGE, ZEROS
+
+WRONG_DISK_FRAMES = 80  # What a guest may hold beyond its limit until its host has given up a lost disk.
 
 
 class Frees:
@@ -70,12 +73,18 @@ def check_contents(life):
                 yield "stale", f"{life}, page {page}: a store of {access} was undone, leaving {saw}"
 
 
-def check_frames(life, limits):
+def has_just_lost_its_disk(life: Life, at: float, excuses: Excuses) -> bool:
+    """These guests write, which soon makes their host give that disk up."""
+    return any(excuses.unexplained_wait(SimpleNamespace(vm=life.vm, op="access", start=loss.end, end=max(loss.end, at))) <= LONGEST_WAIT_S
+               for loss in excuses.losses(life.vm) if loss.is_whole_disk and life.attached < loss.end and loss.start < at)
+
+
+def check_frames(life, limits, excuses):
     """A higher limit holds once it is asked for. A lower one holds once it is granted, and the guest has been within it."""
     ceiling, changes = life.limit, [change for change in limits if change.vm == life.vm and change.start > life.born]
     for began, ended, least, most in life.frames:
         ceiling = max([ceiling] + [change.pages for change in changes if change.start < ended and began < change.end])
-        if most > ceiling:
+        if most > ceiling + WRONG_DISK_FRAMES or most > ceiling and not has_just_lost_its_disk(life, ended, excuses):
             yield "over the limit", f"{life} held {most} pages at {ended}, and may hold {ceiling}"
         granted = [change.pages for change in changes if change.end < began]
         if granted and least <= granted[-1] and not any(began <= change.end and change.start < ended for change in changes):
@@ -104,7 +113,7 @@ def check_waits(life, excuses):
 def check_lives(history, excuses):
     for life in history.lives.values():
         yield from check_contents(life)
-        yield from check_frames(life, history.limits)
+        yield from check_frames(life, history.limits, excuses)
         yield from check_waits(life, excuses)
         if life.stop:
             yield from check_stop(life, excuses)

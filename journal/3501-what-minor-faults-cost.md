@@ -21,6 +21,20 @@ But the pager learns which pages are in use by unmapping them, and Redis takes 1
 
 All but the first two were judged on paper.
 
+## What the fixes cost together
+
+`tierswap bench workloads/servers.toml`, real processes on one idle virtual machine of 32 AMD cores and one NUMA node. Release 0.4.0 and this release ran in turn, three times each. No page was wrong, lost or refused.
+
+| | 0.4.0 | With the lease, and all other fixes |
+|---|---|---|
+| Mean stall, % | 1.41, 1.33, 4.92 | 1.51, 1.43, 1.76 |
+| The worst guest's, % | 2.95, 2.87, 9.87 | 3.04, 2.99, 3.69 |
+| A minor fault, µs | 4.17, 4.18, 5.46 | 4.43, 4.25, 5.01 |
+| Installing a page, µs | 12.9, 12.8, 23.2 | 14.2, 13.8, 16.0 |
+| The processors' waits for real ones, s | 0.3, 1.2, 242 | 0.6, 0.8, 5.7 |
+
+In both quiet pairs the stall rose by 0.1 points, or 7%, and an install by about 1 µs. Which fix costs that has not been measured, nor has a host with two nodes or a guest without a lease.
+
 ## What surprised us
 
 Linux refuses a write lease on the descriptor that `memfd_create()` returns, since it does not count that as a writer. The same file, opened again through `/proc`, gets one.

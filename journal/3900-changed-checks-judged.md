@@ -8,7 +8,7 @@ An independent reviewer (a model), who wrote none of the changes, judged them fr
 
 Each change to a check since 0.4.0 has its verdict in its commit's message. Some say "weaker". A later commit restores the check, or the verdict names the fix that requires it, or the gap is still open.
 
-One such gap is `test_a_loss_is_not_forgotten`. Its target now ends within a second of the loss, often before its daemon is restarted. With the watcher's memory of a loss taken out it still passed twice, since the watcher's new check of each second catches the loss too. With both taken out it failed. A stricter form would stop the watcher from the loss until after the restart; that has not been tried.
+Two such gaps are in `kernels/shortage`: a node may have up to 336 MiB free when it spills, and the DIMM that must clear a node is smaller than what that node may already have free. Another is `test_a_loss_is_not_forgotten`. Its target now ends within a second of the loss, often before its daemon is restarted. With the watcher's memory of a loss taken out it still passed twice, since the watcher's new check of each second catches the loss too. With both taken out it failed. A stricter form would stop the watcher from the loss until after the restart; that has not been tried.
 
 These are the verdicts on the earlier changes. The manual now has T9's mend. That of T12 has not been made.
 

@@ -34,8 +34,14 @@ Result<std::unique_ptr<RunFolder>> RunFolder::create(const std::filesystem::path
                     "name one with --dir",
                     fmt::join(candidates, ", ")));
   }
-  std::string path = std::filesystem::canonical(*found) / "tierswap-XXXXXX";
-  if (mkdtemp(path.data()) == nullptr) return fail_errno("cannot make a folder in " + *found);
+  return create_in(std::filesystem::canonical(*found));
+}
+
+Result<std::unique_ptr<RunFolder>> RunFolder::create_in_memory() { return create_in("/dev/shm"); }
+
+Result<std::unique_ptr<RunFolder>> RunFolder::create_in(const std::string& parent) {
+  std::string path = std::filesystem::path(parent) / "tierswap-XXXXXX";
+  if (mkdtemp(path.data()) == nullptr) return fail_errno("cannot make a folder in " + parent);
   return std::unique_ptr<RunFolder>(new RunFolder(path));
 }
 

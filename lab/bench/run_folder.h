@@ -1,4 +1,5 @@
-// A run's own folder on a real disk, removed with all that it holds when this is destroyed.
+// A run's own folder on a real disk or in memory, removed with all that it holds when this is
+// destroyed.
 #pragma once
 
 #include <filesystem>
@@ -13,6 +14,8 @@ class RunFolder {
   // Inside `parent`, or if that is empty, in the first of $TMPDIR, /var/tmp and the working
   // directory that is on a disk. Syncing a file in memory does nothing, so that would be no test.
   static Result<std::unique_ptr<RunFolder>> create(const std::filesystem::path& parent);
+  // For drives that are stand-ins.
+  static Result<std::unique_ptr<RunFolder>> create_in_memory();
   ~RunFolder();
 
   const std::filesystem::path& path() const { return path_; }
@@ -20,6 +23,8 @@ class RunFolder {
 
  private:
   explicit RunFolder(std::filesystem::path path) : path_(std::move(path)) {}
+
+  static Result<std::unique_ptr<RunFolder>> create_in(const std::string& parent);
 
   const std::filesystem::path path_;
   bool kept_ = false;

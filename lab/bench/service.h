@@ -72,7 +72,7 @@ class Service {
 struct ServiceContext {
   const Scenario& scenario;
   const std::vector<GuestSpec>& guests;
-  std::filesystem::path directory;  // Empty, and on a real disk.
+  std::filesystem::path directory;  // Empty.
   // To be called often during long work. False means that the user has interrupted the run.
   std::function<bool(const std::string& doing)> progress;
 };

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "bench/drive/steady_drives.h"
 #include "bench/local/benchmark.h"
 #include "bench/local/pool_intake.h"
 #include "bench/parts/merge.h"
@@ -141,6 +142,16 @@ void add_intake_command(CLI::App& bench) {
   });
 }
 
+void add_drive_options(CLI::App& command, DriveOptions& drives) {
+  auto* steady = command.add_flag("--steady-drive", drives.is_steady,
+                                  "In place of the disk, use " + SteadyDrives::describe());
+  for (const char* other : {"--bare-disk", "--dir", "--merge", "--part", "--peer"})
+    steady->excludes(other);
+  add_size_option(command, "--pool-rate", drives.pool_rate,
+                  "While measuring, the pool stores only so much of each host's a second")
+      ->needs(steady);
+}
+
 void add_part_options(CLI::App& command, Arguments& arguments) {
   const auto add = [&](const char* name, auto& place, const char* type, const char* help) {
     return command.add_option(name, place, help)->type_name(type)->group("Across machines");
@@ -195,6 +206,7 @@ const Command kBench([](CLI::App& program) {
       ->type_name("DIR");
   command.add_flag("--keep", arguments->options.keep_data, "Leave the data and the nodes' logs");
   add_part_options(command, *arguments);
+  add_drive_options(command, arguments->options.drives);
   command.add_flag(kPinWaiverFlag, arguments->options.may_lose_pinned_stores, kPinWaiverHelp)
       ->excludes("--part");
   add_init_command(command);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "attach/paged_memory.h"
+#include "bench/drive/steady_drives.h"
 #include "bench/peers/peers.h"
 #include "bench/run_folder.h"
 
@@ -37,11 +38,13 @@ Result<TestedSystem> start_tierswap(const ServiceContext& context, const BenchOp
   if (plan.overbook > 1) {
     console.say(fmt::format("Overbooking quotas up to {}x, to admit every guest.", plan.overbook));
   }
-  auto service = start_cluster_service(context, plan, *kind);
+  if (options.drives.is_steady) console.say("The drive is " + SteadyDrives::describe() + ".");
+  auto service = start_cluster_service(context, plan, *kind, options.drives);
   if (!service) return fail(service);
-  return TestedSystem{fmt::format("tierswap{}, {} guests",
-                                  plan.policy.empty() ? "" : " " + plan.policy, name_of(*kind)),
-                      std::move(*service)};
+  return TestedSystem{
+      fmt::format("tierswap{}, {} guests{}", plan.policy.empty() ? "" : " " + plan.policy,
+                  name_of(*kind), options.drives.is_steady ? ", on stand-in drives" : ""),
+      std::move(*service)};
 }
 
 Result<TestedSystem> start_peer(const ServiceContext& context, const BenchOptions& options) {
@@ -66,7 +69,8 @@ Result<Report> run_benchmark(const Scenario& scenario, const BenchOptions& optio
   Console console;
   const auto workload = Workload::load(scenario);
   if (!workload) return fail(workload);
-  const auto folder = RunFolder::create(options.directory);
+  const auto folder = options.drives.is_steady ? RunFolder::create_in_memory()
+                                               : RunFolder::create(options.directory);
   if (!folder) return fail(folder);
   if (options.keep_data) {
     (*folder)->keep();

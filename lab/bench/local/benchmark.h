@@ -10,6 +10,7 @@ struct BenchOptions {
   std::optional<GuestKind> guests;  // Unless told, memory guests where userfaultfd is allowed.
   std::string peer;                 // Empty for tierswap itself.
   std::filesystem::path directory;  // Where to make the data's folder; may be empty.
+  DriveOptions drives;
   bool keep_data = false;
   bool may_lose_pinned_stores = false;  // As in ClusterPlan.
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "bench/drive/steady_drives.h"
 #include "bench/faults/disk_operator.h"
 #include "bench/faults/fault_injector.h"
 #include "bench/pool_cores.h"
@@ -19,11 +20,12 @@ constexpr Duration kThreadSampleInterval = 500ms;
 
 class ClusterService final : public Service {
  public:
-  ClusterService(ServiceContext context, ClusterPlan plan, GuestKind kind)
-      : context_(std::move(context)), kind_(kind), plan_(std::move(plan)) {}
+  ClusterService(ServiceContext context, ClusterPlan plan, GuestKind kind, DriveOptions drives)
+      : context_(std::move(context)), kind_(kind), drive_options_(drives), plan_(std::move(plan)) {}
 
   Result<> start() {
     Result<> done = create_network();
+    if (done) done = create_drives();
     if (done) done = start_nodes();
     if (done) done = admit_guests();
     return done ? start_observing() : done;
@@ -51,10 +53,12 @@ class ClusterService final : public Service {
     }
     if (stage == RunClock::Stage::measuring) {
       measured_ = totals;
+      drives_.limit_pool(static_cast<double>(drive_options_.pool_rate));
       sample_pool_threads();
     }
     if (stage != RunClock::Stage::verifying) return {};
     measured_ = totals.since(measured_);
+    drives_.limit_pool(0);
     return injector_->end_all();
   }
 
@@ -93,11 +97,20 @@ class ClusterService final : public Service {
     return {};
   }
 
+  Result<> create_drives() {
+    if (!drive_options_.is_steady) return {};
+    auto drives = SteadyDrives::create(context_.directory, plan_);
+    if (!drives) return fail(drives);
+    drives_ = std::move(*drives);
+    return {};
+  }
+
   Result<> start_nodes() {
     const auto cores = PoolCores::set_aside(context_.scenario.pool_cores);
     if (!cores) return fail(cores);
     const auto enter = [this, cores = *cores](const LocalNode& node) {
       cores.enter(node.name);
+      drives_.enter(node);
       if (network_) network_->enter(node.name);
     };
     auto cluster = LocalCluster::start(directory(), plan_, {context_.progress, enter});
@@ -136,8 +149,10 @@ class ClusterService final : public Service {
 
   const ServiceContext context_;
   const GuestKind kind_;
+  const DriveOptions drive_options_;
   ClusterPlan plan_;
 
+  SteadyDrives drives_;  // None, on the real disk.
   std::unique_ptr<PartitionNetwork> network_;
   std::unique_ptr<LocalCluster> cluster_;
   std::unique_ptr<Admin> admin_;
@@ -154,8 +169,9 @@ class ClusterService final : public Service {
 }  // namespace
 
 Result<std::unique_ptr<Service>> start_cluster_service(const ServiceContext& context,
-                                                       const ClusterPlan& plan, GuestKind kind) {
-  auto service = std::make_unique<ClusterService>(context, plan, kind);
+                                                       const ClusterPlan& plan, GuestKind kind,
+                                                       DriveOptions drives) {
+  auto service = std::make_unique<ClusterService>(context, plan, kind, drives);
   if (const auto started = service->start(); !started) return fail(started);
   return service;
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "host/store/capacity.h"
 #include "kvm/kvm_ram.h"
 #include "kvm/virtual_cpu.h"
@@ -25,6 +27,17 @@ double overbooking_needed(const ClusterPlan& plan, const std::vector<GuestSpec>&
   }
 }
 
+Result<> cap_hosts(Admin& admin, const Scenario& scenario, const std::vector<GuestSpec>& guests) {
+  std::set<uint32_t> hosts;
+  for (const GuestSpec& guest : guests) hosts.insert(guest.host);
+  Result<> capped;
+  for (const uint32_t host : hosts) {
+    if (capped)
+      capped = admin.set_host(host, {{"memory_cap_bytes", scenario.memory_of_host(host)}});
+  }
+  return capped;
+}
+
 }  // namespace
 
 std::string_view name_of(GuestKind kind) {
@@ -43,7 +56,11 @@ ClusterPlan plan_that_admits(const Scenario& scenario, const std::vector<GuestSp
   return plan;
 }
 
-Result<AdmittedVms> admit(Admin& admin, const std::vector<GuestSpec>& guests) {
+Result<AdmittedVms> admit(Admin& admin, const Scenario& scenario,
+                          const std::vector<GuestSpec>& guests) {
+  if (scenario.limits == Limits::capped) {
+    if (const Result<> capped = cap_hosts(admin, scenario, guests); !capped) return fail(capped);
+  }
   const Time began = real_now();
   std::vector<pb::VmSockets> sockets;
   std::vector<NewVm> vms;

@@ -25,8 +25,9 @@ struct AdmittedVms {
 // the hosts will admit every guest, with a margin.
 ClusterPlan plan_that_admits(const Scenario& scenario, const std::vector<GuestSpec>& guests);
 
-// Adds a VM for each guest.
-Result<AdmittedVms> admit(Admin& admin, const std::vector<GuestSpec>& guests);
+// Adds a VM for each guest. With capped limits, it first caps the memory of their hosts.
+Result<AdmittedVms> admit(Admin& admin, const Scenario& scenario,
+                          const std::vector<GuestSpec>& guests);
 
 // Call it in the guest's own process.
 Result<std::unique_ptr<Ram>> attach_guest(GuestKind kind, const pb::VmSockets& sockets,

@@ -98,6 +98,7 @@ void Observer::take_memory(MemorySampler::Sample sample, const ClusterView& view
   }
   for (auto& [id, host] : sample) {
     host.is_shared = scenario_.shares_memory();
+    if (scenario_.limits == Limits::capped) host.cap_bytes = scenario_.memory_of_host(id);
     host.tier_entitled_bytes = scenario_.cluster.host_dram;
     peaks_[id].held_bytes = std::max(peaks_[id].held_bytes, host.held_bytes());
     note_overruns(fmt::format("host/{}", id), check_memory(host));

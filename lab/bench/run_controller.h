@@ -21,18 +21,22 @@ class RunController {
 
   // A guest that hangs while verifying does not fail this; it is left with pages unverified.
   Result<std::vector<StallSample>> run();
+  // Makes run() hold the clock for so long once the guests are warm, and then call `at_its_end`.
+  void plan_rest(Duration length, std::function<Result<>()> at_its_end);
 
  private:
   using IsPending = std::function<bool(const GuestSpec& guest, Tally::Phase phase)>;
 
   Result<> start_guests();
   Result<> hand_over_guests();
+  Result<> rest();
   Result<> run_until(Duration scenario_time);
   Result<bool> await_guests(const std::string& doing, const IsPending& is_pending);
   Result<> require_guests(const std::string& doing, const IsPending& is_pending);
   Result<> enter(RunClock::Stage stage);
   Result<> tick(const std::string& doing);
   void sample_stall(Time now);
+  void follow_storm(Time now);
 
   const Scenario& scenario_;
   Service& service_;
@@ -40,6 +44,10 @@ class RunController {
   Console& console_;
   RunClock& clock_;
 
+  Duration rest_{};
+  std::function<Result<>()> after_rest_;
+
+  enum class Storm : uint8_t { awaited, raging, over } storm_ = Storm::awaited;
   Time sampled_at_ = real_now();
   std::vector<Duration> waited_;  // By guest, at the last sample.
   std::vector<StallSample> stall_;

@@ -14,6 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::array<std::string_view, 5> kFaultNames{"kill", "pause", "cut", "wipe", "rollback"};
+constexpr std::array kSharingOfLimits{"dram-tier", "all", "machine"};
 constexpr uint64_t kMinResident = 64 * kKiB;
 constexpr uint32_t kMaxCount = 4096;  // Of nodes of a kind, or a group's guests on a host.
 
@@ -259,11 +260,20 @@ std::string_view name_of(PlannedFault::Kind kind) {
   return kFaultNames.at(std::to_underlying(kind));
 }
 
+uint64_t Scenario::memory_of_host(uint32_t host) const {
+  uint64_t bytes = cluster.host_dram;
+  for (const GuestGroup& group : groups)
+    bytes += std::ranges::count(group.hosts, host) * group.per_host * group.resident;
+  return bytes;
+}
+
 Result<Scenario> load_scenario(const fs::path& path, const Variation& variation) {
   const auto top = parse_toml(path);
   Result<Scenario> scenario = top ? Reader(path).read(*top) : fail(top);
   if (!scenario) return scenario;
-  scenario->cluster.sharing = variation.limits == "shared" ? "all" : "dram-tier";
+  const auto limits = std::ranges::find(kLimitsNames, variation.limits) - kLimitsNames.begin();
+  scenario->limits = static_cast<Limits>(limits);
+  scenario->cluster.sharing = kSharingOfLimits.at(limits);
   if (variation.overcommit != 0) overcommit(*scenario, variation.overcommit);
   if (variation.bare_disk) {
     scenario->cluster.nvm_direct = true;

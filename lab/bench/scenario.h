@@ -1,8 +1,10 @@
 // A benchmark as its TOML file describes it. workloads/README.md explains the keys.
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "admin/setup/plan.h"
@@ -71,6 +73,12 @@ struct PlannedFault {
 
 std::string_view name_of(PlannedFault::Kind kind);
 
+// What a host's guests may borrow. workloads/README.md describes each.
+enum class Limits : uint8_t { fixed, shared, capped };
+
+inline constexpr std::array<const char*, 3> kLimitsNames{"fixed", "shared", "capped"};
+inline const char* name_of(Limits limits) { return kLimitsNames.at(std::to_underlying(limits)); }
+
 struct Scenario {
   std::string name;
   uint64_t seed = 1;
@@ -84,15 +92,18 @@ struct Scenario {
   uint64_t peer_swap = 0;
   std::vector<GuestGroup> groups;
   std::vector<PlannedFault> faults;
+  Limits limits = Limits::fixed;
 
-  bool shares_memory() const { return cluster.sharing == "all"; }
+  bool shares_memory() const { return limits != Limits::fixed; }
+  // The DRAM tier and the `resident` of all of that host's guests, started or not.
+  uint64_t memory_of_host(uint32_t host) const;
 };
 
 // How the command line may vary a scenario.
 struct Variation {
   // Or "shared", with which guests lend each other memory. That gave 0.42 of the stall on `steady`,
   // and over 0.9 on `servers` (journal/372). It is off so that each guest has exactly the memory
-  // that its scenario gives it. Turn it on to measure a host with the default `sharing`.
+  // that its scenario gives it. Use "capped" to measure a host with the default `sharing`.
   std::string limits = "fixed";
   double overcommit = 0;  // Each guest's memory over its `resident`. Zero keeps the file's sizes.
   // Direct I/O and no added latency, as on a real drive. It is off so that the files stand in for

@@ -4,9 +4,11 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 
 #include "bench/counters.h"
+#include "bench/thread_meter.h"
 #include "bench/workload.h"
 #include "check/history_check.h"
 
@@ -33,6 +35,22 @@ struct HostPeaks {
   uint64_t daemon_bytes = 0;
 };
 
+struct DriveUse {
+  double busy = 0;  // A share of the time.
+  double read_bytes_per_second = 0;
+  double written_bytes_per_second = 0;
+  double requests_per_second = 0;
+};
+
+// How busy the nodes were from a storm's start until nine tenths of its guests had finished.
+struct StormLoad {
+  Duration length{};
+  std::map<std::string, ThreadLoad> host_threads;  // By name. The cores are those of a mean host.
+  double pool_cores = 0;
+  // The mean "host" and "pool" drive, or the one "shared" by all nodes.
+  std::map<std::string, DriveUse> drives;
+};
+
 // What was seen of a service from outside during a run.
 struct ServiceRecord {
   Counters measured;
@@ -44,6 +62,7 @@ struct ServiceRecord {
   std::map<uint32_t, HostPeaks> hosts;
   bool measures_guests = false;    // Otherwise HostPeaks leaves their memory out.
   double busiest_pool_thread = 0;  // Its share of a core, while measuring.
+  std::optional<StormLoad> storm_load;
   Duration admission{};
   double overbook = 1;
 };
@@ -63,6 +82,9 @@ class Service {
   virtual Result<> prepare_for(RunClock::Stage stage) = 0;
   // Called every few milliseconds while the clock runs. A failure ends the run.
   virtual Result<> poll(const RunClock& /*clock*/) { return {}; }
+
+  // If guests storm, it is called twice: at the start and at the end of StormLoad's period.
+  virtual void mark_storm() {}
 
   // Called once, when the guests are done.
   virtual ServiceRecord finish() = 0;

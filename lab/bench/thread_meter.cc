@@ -49,6 +49,15 @@ std::string ThreadMeter::name_of_busiest() const {
   return found == threads_.end() ? "" : found->second.name;
 }
 
+std::map<std::string, ThreadLoad> ThreadMeter::by_name() const {
+  std::map<std::string, ThreadLoad> loads;
+  for (const auto& [folder, used] : threads_) {
+    ThreadLoad& load = loads[used.name];
+    load = {load.cores + share(used), std::max(load.busiest, share(used))};
+  }
+  return loads;
+}
+
 double ThreadMeter::cores() const {
   double sum = 0;
   for (const auto& [folder, used] : threads_) sum += share(used);

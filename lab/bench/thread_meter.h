@@ -6,10 +6,17 @@
 
 #include <map>
 #include <span>
+#include <string>
 
 #include "base/units.h"
 
 namespace tierswap {
+
+// Of the threads that have one name.
+struct ThreadLoad {
+  double cores = 0;
+  double busiest = 0;  // One thread's share of a core.
+};
 
 class ThreadMeter {
  public:
@@ -21,6 +28,7 @@ class ThreadMeter {
   double busiest() const;
   std::string name_of_busiest() const;
   double cores() const;  // What all of them used.
+  std::map<std::string, ThreadLoad> by_name() const;
 
  private:
   struct Used {

@@ -5,6 +5,7 @@
 namespace tierswap {
 
 uint64_t HostHolding::budget_bytes() const {
+  if (cap_bytes > 0) return cap_bytes;
   uint64_t bytes = tier_entitled_bytes;
   for (const GuestHolding& guest : guests) bytes += guest.entitled_bytes;
   return bytes;

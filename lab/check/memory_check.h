@@ -17,6 +17,7 @@ struct HostHolding {
   std::vector<GuestHolding> guests;
   uint64_t tier_entitled_bytes = 0;
   uint64_t tier_held_bytes = 0;
+  uint64_t cap_bytes = 0;  // If it is set, the host borrows from its machine up to this.
 
   uint64_t budget_bytes() const;
   uint64_t held_bytes() const;

@@ -80,8 +80,9 @@ Result<> bench(Arguments arguments) {
 void add_variation_options(CLI::App& command, Variation& variation) {
   command
       .add_option("--limits", variation.limits,
-                  "fixed (the default): each guest has its own memory; shared: they lend it")
-      ->check(CLI::IsMember({"fixed", "shared"}));
+                  "fixed (the default): each guest has its own memory; shared: they lend it; "
+                  "capped: the default sharing, under a cap of as much memory")
+      ->check(CLI::IsMember(std::vector<std::string>(kLimitsNames.begin(), kLimitsNames.end())));
   command
       .add_option("--overcommit", variation.overcommit,
                   "Give each guest this many times the memory that it may keep resident")
@@ -207,6 +208,9 @@ const Command kBench([](CLI::App& program) {
   command.add_flag("--keep", arguments->options.keep_data, "Leave the data and the nodes' logs");
   add_part_options(command, *arguments);
   add_drive_options(command, arguments->options.drives);
+  add_number_option(command, "--rest", arguments->options.rest_seconds, {0, 3600},
+                    "Seconds to rest the disk after the warm-up. Its rate is then reported");
+  command.get_option("--rest")->excludes("--steady-drive", "--part", "--merge");
   command.add_flag(kPinWaiverFlag, arguments->options.may_lose_pinned_stores, kPinWaiverHelp)
       ->excludes("--part");
   add_init_command(command);

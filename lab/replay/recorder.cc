@@ -29,6 +29,8 @@ void Recorder::count_stall(const WaitSteps& steps, Time until) {
   const Time from = steps[0].began;
   const Duration measured = clock_.measured(from, until);
   tally_.stalled += measured;
+  if (const Time origin = clock_.measured_from(); measured > 0s)
+    tally_.timeline.record(clock_.measured_period(), from - origin, until - origin);
   if (measured > kShortestFault) tally_.faults.record(measured);
   count_causes(steps, until);
 }

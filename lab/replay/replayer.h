@@ -39,6 +39,11 @@ struct Replay {
   // Whether the warm-up's end waits for this guest.
   bool delays_warmup(Duration warmup) const { return (warm || old_pages > 0) && start <= warmup; }
 
+  // Whether it is part of a storm: it plays its trace once, and only after the warm-up.
+  bool storms(Duration warmup) const {
+    return !loop && !warm && (old_pages > 0 || start >= warmup);
+  }
+
   void await_start(const RunClock& clock) const;
 };
 

@@ -95,7 +95,7 @@ TEST_F(Replaying, AWaitIsStallAndMovesTheTraceButMereSlownessIsNot) {
   replay("0,W,1\n0,W,2\n30000,R,1\n");
   EXPECT_EQ(tally.faults.to_histogram().count(), 1);
   EXPECT_GE(tally.stalled, 2ms);
-  EXPECT_GE(tally.trace_ended - began, 30ms + tally.stalled);
+  EXPECT_GE(tally.trace_ended.load() - began, 30ms + tally.stalled);
 }
 
 TEST_F(Replaying, ConsecutiveFreesAtOneInstantAreOneCall) {

@@ -29,7 +29,7 @@ Duration RunClock::scenario_time(Time time) const {
 
 Time RunClock::end() const {
   const Time from = measured_from();
-  return from == kNever ? kNever : from + (duration_ - warmup_);
+  return from == kNever ? kNever : from + measured_period();
 }
 
 Duration RunClock::measured(Time from, Time until) const {

@@ -21,6 +21,7 @@ class RunClock {
   void await(Stage stage) const;
 
   Duration warmup() const { return warmup_; }
+  Duration measured_period() const { return duration_ - warmup_; }
   Duration scenario_time(Time time) const;
 
   // Each is kNever until it is known.

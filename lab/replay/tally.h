@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "base/histogram.h"
+#include "replay/stall_timeline.h"
 #include "replay/wait_cause.h"
 
 namespace tierswap {
@@ -53,7 +54,7 @@ struct Tally {
   std::atomic<Phase> phase = Phase::attaching;
   std::array<char, 300> why_stopped{};
   std::atomic<Time> started = kNever;
-  Time trace_ended = kNever;
+  std::atomic<Time> trace_ended = kNever;
 
   // Of the whole run.
   std::atomic<Time> access_began = kNever;  // kNever between accesses.
@@ -68,6 +69,7 @@ struct Tally {
 
   // Of the measured part.
   Duration stalled{};
+  StallTimeline timeline;
   std::array<CauseTally, kWaitCauses.size()> causes{};
   Duration trace_replayed{};  // In the time that it would take with no stall.
   uint64_t refusals = 0;

@@ -1,54 +1,96 @@
-"""Plays a storm, and prints its figures on one line, with the storming guests and the bystanders apart.
+"""Plays scenarios one after another, and prints the figures of each on one line.
 
-    python3 -m tests.measurements.storm_row workloads/kestrel.toml [--bare-disk] [OTHER OPTIONS OF bench]
+    python3 -m tests.measurements.storm_row [--keep-json DIR] "kestrel-week --steady-drive" "my.toml --bare-disk" ...
 
-Stall is in percent, and times are in milliseconds. `cpu` is the hosts' and the pool's microseconds for a swap-out.
+Each argument is a scenario, by its name in workloads/ or as a file, and its options for `bench`. A line reads:
+
+    stall    of the storming guests, in percent; then in their first second, after it, and in the worst tenth
+             of the storm (#1 to #10); then its three main causes. With no storm, it is of all guests
+    out      the swap-outs' p99.9, in ms
+    wait     the longest of any guest, in ms
+    by       the bystanders' fault p99, in ms
+    wear     NVM bytes written for each dirty byte
+    pp       ping-pong, in percent of the bytes written
+    bad      pages that were wrong, lost and refused, and promises that were broken
+    loop     how busy the host's loop was during the storm, in percent
+    work     the cores that its workers used
+    drive    how busy its drive was, in percent, and the MB/s that it wrote and read
+    pool     the MB/s that a pool node's drive wrote
+    rested   with --rest, the MB/s that the bare disk took just before the storm
 """
 
+import argparse
 import json
+import shlex
 import subprocess
 import sys
 import tempfile
-from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from tests.harness.processes import TIERSWAP
+from tests.harness.processes import ROOT, TIERSWAP
 
-STORM_TRACES = ("rush", "surge")
-IDLE_GUESTS = ("uniform x0.0001", "surge flat out")
-
-
-def mean_stall(groups: list[dict[str, Any]]) -> float:
-    return 100 * sum(group["stall"]["mean"] for group in groups) / max(len(groups), 1)
+Figures = dict[str, Any]
 
 
-def main_causes(groups: list[dict[str, Any]]) -> str:
-    causes: Counter[str] = Counter()
-    for group in groups:
-        causes.update({name: 100 * cause["stall"] / len(groups) for name, cause in group["stall_by_cause"].items()})
-    return " ".join(f"{name[:6]} {stall:.1f}" for name, stall in causes.most_common(3))
+def stall(guests: Figures) -> str:
+    shares = guests["stall"]
+    text = f"stall {100 * shares['mean']:.2f}"
+    if tenths := shares.get("tenths"):
+        text += (f" 1st {100 * shares['first_second']:.1f} rest {100 * shares['rest']:.1f}"
+                 f" tenth {100 * max(tenths):.1f}#{tenths.index(max(tenths)) + 1}")
+    causes = sorted(((cause["stall"], name) for name, cause in guests["stall_by_cause"].items()), reverse=True)
+    return text + " (" + " ".join(f"{name[:5]} {100 * share:.1f}" for share, name in causes[:3]) + ")"
 
 
-def row(figures: dict[str, Any]) -> str:
-    active = [group for group in figures["groups"] if group["label"] not in IDLE_GUESTS]
-    storm = [group for group in active if group["label"].startswith(STORM_TRACES)]
-    others = [group for group in active if group not in storm]
-    outs, fullness, written = figures["swap_out_us"], figures["local_fullness"], figures["bytes"]
-    pages, pool_seconds = max(outs["count"], 1), figures["pool_cpu_seconds"]
-    return (f"storm {mean_stall(storm):.1f} ({main_causes(storm)}) wait {figures['fault_us']['max'] / 1e3:.0f}; "
-            f"outs {outs['count'] // 1000}k p50/999/max {outs['p50'] / 1e3:.0f}/{outs['p999'] / 1e3:.0f}/{outs['max'] / 1e3:.0f}; "
-            f"by {mean_stall(others):.1f} p99 {max((group['fault_us']['p99'] for group in others), default=0) / 1e3:.2f}; "
-            f"full {fullness['start']:.0%}-{fullness['peak']:.0%}; "
-            f"cpu {(figures['cpu_seconds'] - pool_seconds) / pages * 1e6:.0f}+{pool_seconds / pages * 1e6:.0f}; "
-            f"wear {written['nvm_written'] / max(written['dirty'], 1):.2f}; bad {figures['wrong'] + figures['lost'] + figures['refused']}")
+def load(used: Figures) -> str:
+    """The loop is the busiest of the threads that keep the program's name."""
+    threads, drives = used["host_threads"], used["drives"]
+    text = f"loop {100 * threads[Path(TIERSWAP).name]['busiest']:.0f} work {threads.get('worker', {}).get('cores', 0):.1f}"
+    if drive := drives.get("host", drives.get("shared")):
+        text += (f" drive {100 * drive['busy']:.0f} w{drive['written_bytes_per_second'] / 1e6:.0f}"
+                 f" r{drive['read_bytes_per_second'] / 1e6:.0f}")
+    if pool := drives.get("pool"):
+        text += f" pool w{pool['written_bytes_per_second'] / 1e6:.0f}"
+    return text
+
+
+def row(figures: Figures) -> str:
+    storm, written = figures["storm"], figures["bytes"]
+    bystanders = storm["bystanders"] if storm else figures
+    parts = [stall(storm or figures),
+             f"out {figures['swap_out_us']['p999'] / 1e3:.0f} wait {figures['fault_us']['max'] / 1e3:.0f}",
+             f"by {bystanders['fault_us']['p99'] / 1e3:.2f}",
+             f"wear {written['nvm_written'] / max(written['dirty'], 1):.2f}",
+             f"pp {100 * written['pingpong'] / max(written['nvm_written'], 1):.1f}",
+             f"bad {figures['wrong']}/{figures['lost']}/{figures['refused']}/{len(figures['broken_promises'])}"]
+    if storm and storm["load"]:
+        parts.append(load(storm["load"]))
+    if rate := figures["rested_disk_bytes_per_second"]:
+        parts.append(f"rested {rate / 1e6:.0f}")
+    return " ".join(parts)
+
+
+def play(run: str, result: Path) -> bool:
+    scenario, *options = shlex.split(run)
+    file = scenario if scenario.endswith(".toml") else ROOT / "workloads" / f"{scenario}.toml"
+    done = subprocess.run([TIERSWAP, "bench", file, *options, "--json", result], capture_output=True, text=True)
+    line = row(json.loads(result.read_text())) if result.exists() else f"FAILED: {done.stderr.strip()[-200:]}"
+    print(f"{Path(scenario).stem}: {line}", flush=True)
+    return done.returncode == 0
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--keep-json", type=Path, metavar="DIR", help="keep all figures in a new folder under this one")
+    parser.add_argument("runs", nargs="+", metavar="RUN")
+    arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="storm-") as folder:
-        figures = Path(folder, "figures.json")
-        subprocess.run([TIERSWAP, "bench", *sys.argv[1:], "--json", figures], check=True, stdout=subprocess.DEVNULL)
-        print(row(json.loads(figures.read_text())))
+        if arguments.keep_json:
+            arguments.keep_json.mkdir(parents=True, exist_ok=True)
+            folder = tempfile.mkdtemp(prefix="storm-", dir=arguments.keep_json)
+        passed = [play(run, Path(folder, f"{number}.json")) for number, run in enumerate(arguments.runs)]
+    sys.exit(0 if all(passed) else 1)
 
 
 if __name__ == "__main__":

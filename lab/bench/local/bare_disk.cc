@@ -17,6 +17,8 @@ namespace tierswap {
 namespace {
 
 constexpr uint64_t kBytesPerSync = 16 * kMiB;
+constexpr uint64_t kProbeFileBytes = 1 * kGiB;
+constexpr Duration kProbeLength = 250ms;
 
 Time now() { return std::chrono::steady_clock::now(); }
 
@@ -69,6 +71,17 @@ Result<BareFigures> measure_bare_disk(const std::vector<std::filesystem::path>& 
   if (error != 0) return fail_errno("cannot use " + paths[0].native(), error);
   figures.bytes_per_second = static_cast<double>(written) / seconds(now() - start);
   return figures;
+}
+
+// No block is written twice, since a tired disk still rewrites a few of them at its full rate.
+Result<double> probe_write_rate(const std::filesystem::path& folder) {
+  const std::filesystem::path path = folder / "probe";
+  const Fd file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file || ::fallocate(file.get(), 0, 0, kProbeFileBytes) != 0)
+    return fail_errno("cannot make " + path.native());
+  const Result<BareFigures> figures = measure_bare_disk({path}, kBytesPerSync, kProbeLength);
+  if (!figures) return fail(figures);
+  return figures->bytes_per_second;
 }
 
 }  // namespace tierswap

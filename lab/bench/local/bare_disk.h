@@ -21,4 +21,7 @@ struct BareFigures {
 Result<BareFigures> measure_bare_disk(const std::vector<std::filesystem::path>& files,
                                       uint64_t write_bytes, Duration length);
 
+// The bytes a second that the folder's disk takes now, by a burst that is too short to tire it.
+Result<double> probe_write_rate(const std::filesystem::path& folder);
+
 }  // namespace tierswap

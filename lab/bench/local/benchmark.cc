@@ -4,6 +4,7 @@
 
 #include "attach/paged_memory.h"
 #include "bench/drive/steady_drives.h"
+#include "bench/local/bare_disk.h"
 #include "bench/peers/peers.h"
 #include "bench/run_folder.h"
 
@@ -16,7 +17,7 @@ struct TestedSystem {
 };
 
 auto cannot_share() {
-  return fail(Code::invalid, "NBD guests manage their own memory; leave --limits shared out");
+  return fail(Code::invalid, "NBD guests manage their own memory; leave --limits out");
 }
 
 Result<GuestKind> choose_guests(std::optional<GuestKind> wanted, Console& console) {
@@ -85,12 +86,23 @@ Result<Report> run_benchmark(const Scenario& scenario, const BenchOptions& optio
   if (!tested) return fail(tested);
 
   GuestProcesses guests(scenario, workload->guests());
-  auto stall = RunController(scenario, *tested->service, guests, console).run();
+  RunController controller(scenario, *tested->service, guests, console);
+  double rested_rate = 0;
+  if (options.rest_seconds > 0) {
+    controller.plan_rest(std::chrono::seconds(options.rest_seconds), [&]() -> Result<> {
+      const Result<double> rate = probe_write_rate(context.directory);
+      if (!rate) return fail(rate);
+      rested_rate = *rate;
+      return {};
+    });
+  }
+  auto stall = controller.run();
   if (!stall) return fail(stall);
   guests.stop();
 
   Report report = compile_report(scenario, guests, tested->service->finish());
   report.tested = tested->name;
+  report.rested_disk_bytes_per_second = rested_rate;
   report.has_tiers = ours;
   report.stall = std::move(*stall);
   if (ours) check_resident_limits(scenario, workload->guests(), report);

@@ -11,6 +11,9 @@ struct BenchOptions {
   std::string peer;                 // Empty for tierswap itself.
   std::filesystem::path directory;  // Where to make the data's folder; may be empty.
   DriveOptions drives;
+  // A pause after the warm-up, in which a virtual disk recovers from being filled. It is zero
+  // because the hosts use it too, to make room. See journal/4000.
+  uint32_t rest_seconds = 0;
   bool keep_data = false;
   bool may_lose_pinned_stores = false;  // As in ClusterPlan.
 };

@@ -7,6 +7,7 @@
 #include "bench/drive/steady_drives.h"
 #include "bench/faults/disk_operator.h"
 #include "bench/faults/fault_injector.h"
+#include "bench/local/storm_meter.h"
 #include "bench/pool_cores.h"
 #include "bench/thread_meter.h"
 #include "cli/cluster/node_process.h"
@@ -73,12 +74,21 @@ class ClusterService final : public Service {
     return injector_->act(clock.scenario_time(now));
   }
 
+  void mark_storm() override {
+    if (storm_meter_) {
+      storm_load_ = storm_meter_->finish();
+    } else {
+      storm_meter_.emplace(*cluster_, drives_, context_.directory);
+    }
+  }
+
   ServiceRecord finish() override {
     operator_ = {};
     ServiceRecord record = observer_->finish();
     injector_->add_to(record);
     record.measured = measured_;
     record.busiest_pool_thread = pool_threads_.busiest();
+    record.storm_load = storm_load_;
     record.admission = admission_.took;
     record.overbook = plan_.overbook;
     return record;
@@ -124,7 +134,7 @@ class ClusterService final : public Service {
 
   Result<> admit_guests() {
     context_.progress(fmt::format("admitting {} VMs", context_.guests.size()));
-    auto admitted = admit(*admin_, context_.guests);
+    auto admitted = admit(*admin_, context_.scenario, context_.guests);
     if (!admitted) return fail(admitted);
     admission_ = std::move(*admitted);
     return {};
@@ -163,6 +173,8 @@ class ClusterService final : public Service {
   AdmittedVms admission_;
   Counters measured_;  // While measuring, the totals at its start.
   ThreadMeter pool_threads_;
+  std::optional<StormMeter> storm_meter_;
+  std::optional<StormLoad> storm_load_;
   Time next_thread_sample_ = kNever;
 };
 

@@ -46,7 +46,7 @@ Result<> verify_after_power_loss(PartService& service, GuestProcesses& guests, G
     Tally& tally = recorder.tally();
     const std::span events = guests.events(guest);
     const Time last_seen = events.empty() ? tally.started.load() : events.back().time;
-    tally.trace_ended = std::min(tally.trace_ended, last_seen);
+    tally.trace_ended = std::min(tally.trace_ended.load(), last_seen);
     tally.access_began = kNever;
     const bool has_history = kind == GuestKind::nbd && recorder.keeps_events();
     const auto unread = has_history ? read_back(service.disk_of(guest), guest, recorder) : 0;

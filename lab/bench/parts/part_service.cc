@@ -33,7 +33,7 @@ Result<> PartService::connect(uint32_t pool_nodes) {
     auto host = read_config<HostConfig>(ClusterFolder(options_.cluster).config_file(kHostRole, id));
     if (!host) return fail(host);
     host_ = std::move(*host);
-    if ((host_->sharing == "all") != context_.scenario.shares_memory()) {
+    if (host_->sharing != context_.scenario.cluster.sharing) {
       return fail(
           Code::invalid,
           fmt::format(
@@ -61,7 +61,7 @@ Result<> PartService::connect(uint32_t pool_nodes) {
 }
 
 Result<> PartService::admit_guests() {
-  auto admitted = admit(*admin_, context_.guests);
+  auto admitted = admit(*admin_, context_.scenario, context_.guests);
   if (!admitted) return fail(admitted);
   admission_ = std::move(*admitted);
   return {};

@@ -91,6 +91,40 @@ Json entry(const FaultReport& fault) {
           {"refused", fault.refused}};
 }
 
+Json entry(const DriveUse& drive) {
+  return {{"busy", drive.busy},
+          {"read_bytes_per_second", drive.read_bytes_per_second},
+          {"written_bytes_per_second", drive.written_bytes_per_second},
+          {"requests_per_second", drive.requests_per_second}};
+}
+
+Json entry(const StormLoad& load) {
+  Json all{{"seconds", seconds(load.length)},
+           {"host_threads", Json::object()},
+           {"pool_cores", load.pool_cores},
+           {"drives", Json::object()}};
+  for (const auto& [name, threads] : load.host_threads)
+    all["host_threads"][name] = {{"cores", threads.cores}, {"busiest", threads.busiest}};
+  for (const auto& [name, drive] : load.drives) all["drives"][name] = entry(drive);
+  return all;
+}
+
+Json storm(const Report& report) {
+  if (!report.storm) return {};
+  const StormReport& storm = *report.storm;
+  Json all = entry(storm.guests);
+  all["stall"]["first_second"] = storm.onset_stall;
+  all["stall"]["rest"] = storm.later_stall;
+  all["stall"]["tenths"] = storm.tenths;
+  all["took_s"] = {{"p50", seconds(storm.half_took)},
+                   {"p90", seconds(storm.nine_tenths_took)},
+                   {"max", seconds(storm.last_took)}};
+  all["unfinished"] = storm.unfinished;
+  all["bystanders"] = entry(storm.bystanders);
+  all["load"] = report.service.storm_load ? entry(*report.service.storm_load) : Json();
+  return all;
+}
+
 template <class Item>
 Json entries(const std::vector<Item>& items) {
   Json list = Json::array();
@@ -111,9 +145,10 @@ Json percentiles(const Histogram& times) {
 std::string as_json(const Report& report) {
   const Json json{{"scenario", report.scenario},
                   {"contender", report.tested},
-                  {"limits", report.shares_memory ? "shared" : "fixed"},
+                  {"limits", name_of(report.limits)},
                   {"stall", {{"mean", report.all.mean_stall}, {"worst", report.all.worst_stall}}},
                   {"stall_by_cause", stall_by_cause(report.all)},
+                  {"storm", storm(report)},
                   {"fault_us", percentiles(report.all.faults)},
                   {"swap_out_us", percentiles(report.swap_outs)},
                   {"late_wake_up_us", percentiles(report.late_wake_ups)},
@@ -139,6 +174,7 @@ std::string as_json(const Report& report) {
                   {"broken_promises", report.broken_promises},
                   {"measured_seconds", seconds(report.measured_for)},
                   {"admission_seconds", seconds(report.service.admission)},
+                  {"rested_disk_bytes_per_second", report.rested_disk_bytes_per_second},
                   {"overbook", report.service.overbook},
                   {"faults", entries(report.faults)},
                   {"hosts", entries(report.hosts)},

@@ -18,15 +18,6 @@ GuestReport report_guest(const GuestSpec& guest, const Tally& tally, const RunCl
   return report;
 }
 
-// A guest that never ran while measuring has no stall, not a stall of zero.
-void add_to(GroupReport& group, const GuestReport& guest) {
-  if (guest.wall_time == 0s) return;
-  ++group.guests;
-  group.mean_stall += (guest.stall - group.mean_stall) / group.guests;
-  group.worst_stall = std::max(group.worst_stall, guest.stall);
-  group.faults += guest.faults;
-}
-
 std::string label_of(const GuestGroup& group) {
   const std::string file = group.trace.filename();
   const std::string trace = file.substr(0, file.find('.'));
@@ -78,13 +69,22 @@ void judge(const GuestSpec& guest, const GuestProcesses& guests, Report& report)
 
 }  // namespace
 
+// A guest that never ran while measuring has no stall, not a stall of zero.
+void GroupReport::add(const GuestReport& guest) {
+  if (guest.wall_time == 0s) return;
+  ++guests;
+  mean_stall += (guest.stall - mean_stall) / guests;
+  worst_stall = std::max(worst_stall, guest.stall);
+  faults += guest.faults;
+}
+
 Report compile_report(const Scenario& scenario, const GuestProcesses& guests,
                       ServiceRecord service) {
   const RunClock& clock = guests.clock();
   Report report{.scenario = scenario.name,
                 .measured_from = clock.measured_from() - clock.origin(),
                 .measured_for = clock.end() - clock.measured_from(),
-                .shares_memory = scenario.shares_memory(),
+                .limits = scenario.limits,
                 .all = {.label = "all"},
                 .service = std::move(service),
                 .origin = clock.origin()};
@@ -96,8 +96,8 @@ Report compile_report(const Scenario& scenario, const GuestProcesses& guests,
   for (const GuestSpec& guest : guests.specs()) {
     const Tally& tally = guests.tally(guest);
     report.guests.push_back(report_guest(guest, tally, clock));
-    add_to(report.groups[guest.group_index], report.guests.back());
-    add_to(report.all, report.guests.back());
+    report.groups[guest.group_index].add(report.guests.back());
+    report.all.add(report.guests.back());
     report.swap_outs += tally.swap_outs.to_histogram();
     report.late_wake_ups += tally.late_wake_ups.to_histogram();
     report.dirty_bytes += tally.dirty_pages * kPageSize;
@@ -107,9 +107,12 @@ Report compile_report(const Scenario& scenario, const GuestProcesses& guests,
     judge(guest, guests, report);
   }
 
-  report.all.causes = split_stall(guests, report.guests, std::nullopt);
-  for (uint32_t group = 0; group < report.groups.size(); ++group)
-    report.groups[group].causes = split_stall(guests, report.guests, group);
+  report.all.causes = split_stall(guests, report.guests, [](const GuestSpec&) { return true; });
+  for (uint32_t group = 0; group < report.groups.size(); ++group) {
+    report.groups[group].causes = split_stall(
+        guests, report.guests, [&](const GuestSpec& guest) { return guest.group_index == group; });
+  }
+  report.storm = report_storm(guests, report.guests);
   for (size_t tier = 0; tier < kTierNames.size(); ++tier) {
     report.prefetched_pages += report.service.measured.prefetches_from(tier);
   }

@@ -31,12 +31,30 @@ struct StallCauseReport {
 
 // Several guests' figures together.
 struct GroupReport {
+  void add(const GuestReport& guest);
+
   std::string label;
   uint32_t guests = 0;
   double mean_stall = 0;
   double worst_stall = 0;
   Histogram faults;
   std::vector<StallCauseReport> causes;  // The largest first.
+};
+
+// The guests that storm, and those that loop beside them. Each stall is a mean over the former.
+struct StormReport {
+  static constexpr Duration kOnset = 1s;
+
+  GroupReport guests{"storm"};
+  GroupReport bystanders{"bystanders"};
+  double onset_stall = 0;
+  double later_stall = 0;
+  std::array<double, 10> tenths{};
+  // From a guest's own start to its trace's end, or to the run's if that came first.
+  Duration half_took{};
+  Duration nine_tenths_took{};
+  Duration last_took{};
+  uint32_t unfinished = 0;
 };
 
 // What guests and status showed of one fault. Times after it count from its end; one that is
@@ -59,12 +77,14 @@ struct Report {
   bool has_tiers = false;
   Duration measured_from{};  // Since the start, as on the charts.
   Duration measured_for{};
-  bool shares_memory = false;
+  double rested_disk_bytes_per_second = 0;  // Zero unless the disk was rested.
+  Limits limits = Limits::fixed;
 
   std::vector<HostReport> hosts;
   std::vector<GuestReport> guests;
   std::vector<GroupReport> groups;
   GroupReport all;
+  std::optional<StormReport> storm;
   Histogram swap_outs;
   Histogram late_wake_ups;  // Of guests with mapped RAM.
   ServiceRecord service;
@@ -97,10 +117,12 @@ Report compile_report(const Scenario& scenario, const GuestProcesses& guests,
 // Guests note their peaks at every fault, so this sees what a sample of the host may miss.
 void check_resident_limits(const Scenario& scenario, const std::vector<GuestSpec>& guests,
                            Report& report);
-// Of one group's guests, or of all.
 std::vector<StallCauseReport> split_stall(const GuestProcesses& guests,
                                           const std::vector<GuestReport>& reports,
-                                          std::optional<uint32_t> group);
+                                          const std::function<bool(const GuestSpec&)>& counts);
+// Nothing if no guest stormed.
+std::optional<StormReport> report_storm(const GuestProcesses& guests,
+                                        const std::vector<GuestReport>& reports);
 FaultReport report_fault(const AppliedFault& applied, const GuestProcesses& guests,
                          const ServiceRecord& service);
 

@@ -7,13 +7,13 @@ namespace tierswap {
 // Like the stall itself, each part is the unweighted mean of the guests'.
 std::vector<StallCauseReport> split_stall(const GuestProcesses& guests,
                                           const std::vector<GuestReport>& reports,
-                                          std::optional<uint32_t> group) {
+                                          const std::function<bool(const GuestSpec&)>& counts) {
   std::vector<StallCauseReport> causes;
   for (const WaitCauseName& name : kWaitCauses) causes.push_back({name});
   double counted = 0;
   for (const GuestSpec& guest : guests.specs()) {
     const double wall_time = seconds(reports[guest.index].wall_time);
-    if (wall_time == 0 || (group && guest.group_index != group)) continue;
+    if (wall_time == 0 || !counts(guest)) continue;
     ++counted;
     for (size_t cause = 0; cause < causes.size(); ++cause) {
       const CauseTally& tally = guests.tally(guest).causes[cause];

@@ -42,6 +42,38 @@ std::string verdict(const Report& report) {
                     seconds(in_pool), 100 * report.service.busiest_pool_thread);
 }
 
+std::string storm(const StormReport& storm) {
+  std::vector<std::string> tenths;
+  for (const double stall : storm.tenths) tenths.push_back(fmt::format("{:.1f}", 100 * stall));
+  std::string text = fmt::format(
+      "  Storm    {} guests stalled {}: {} in their first second, and {} after it\n"
+      "           by tenths, {}%\n"
+      "           half took {}, nine tenths {} and the last {}; {} did not finish\n",
+      storm.guests.guests, format_stall(storm.guests.mean_stall), format_stall(storm.onset_stall),
+      format_stall(storm.later_stall), fmt::join(tenths, " "), format_duration(storm.half_took),
+      format_duration(storm.nine_tenths_took), format_duration(storm.last_took), storm.unfinished);
+  if (storm.bystanders.guests == 0) return text;
+  return text + fmt::format("           {} bystanders stalled {}, with a fault p99 of {}\n",
+                            storm.bystanders.guests, format_stall(storm.bystanders.mean_stall),
+                            format_duration(storm.bystanders.faults.quantile(0.99)));
+}
+
+std::string load(const StormLoad& load) {
+  std::vector<std::string> threads;
+  for (const auto& [name, used] : load.host_threads) {
+    threads.push_back(
+        fmt::format("{} {:.2f} (busiest {:.0f}%)", name, used.cores, 100 * used.busiest));
+  }
+  std::string text =
+      fmt::format("           cores of a host, by thread: {}\n", fmt::join(threads, ", "));
+  for (const auto& [name, drive] : load.drives) {
+    text += fmt::format(
+        "           {} drive {:.0f}% busy, writing {:.0f} MB/s and reading {:.0f}\n", name,
+        100 * drive.busy, drive.written_bytes_per_second / 1e6, drive.read_bytes_per_second / 1e6);
+  }
+  return text;
+}
+
 std::string memory(const Report& report) {
   const auto share = [](const HostReport& host) {
     return ratio(host.peak_bytes, host.budget_bytes);
@@ -49,8 +81,7 @@ std::string memory(const Report& report) {
   const HostReport fullest = std::ranges::max(report.hosts, {}, share);
   return fmt::format(
       "  Memory   {} at most on the fullest host, of a budget of {}, with {} limits\n",
-      format_size(fullest.peak_bytes), format_size(fullest.budget_bytes),
-      report.shares_memory ? "shared" : "fixed");
+      format_size(fullest.peak_bytes), format_size(fullest.budget_bytes), name_of(report.limits));
 }
 
 std::string writes(const Report& report) {
@@ -88,7 +119,12 @@ std::string broken_promises_text(const std::vector<std::string>& all) {
 }  // namespace
 
 std::string as_text(const Report& report) {
-  std::string text = verdict(report) + memory(report);
+  std::string text = verdict(report);
+  if (report.storm) text += storm(*report.storm);
+  if (report.service.storm_load) text += load(*report.service.storm_load);
+  if (const double rate = report.rested_disk_bytes_per_second; rate > 0)
+    text += fmt::format("  Disk     took {:.0f} MB/s at the end of its rest\n", rate / 1e6);
+  text += memory(report);
   if (report.has_tiers) text += writes(report);
   if (report.has_tiers && report.used_prefetches > 0) text += prefetches(report);
   text += laid_out(stall_table(report)) + laid_out(latency_table(report)) +

@@ -163,7 +163,7 @@ Future<> LinuxLoop::offload(Callback work) {
     const size_t most = std::clamp(cores / 2, tuning::kMaxWorkers, tuning::kMaxWorkersOnManyCores);
     const size_t by_cores = std::clamp(cores, tuning::kMinWorkers, most);
     state_->workers.emplace(*this, state_->worker_count > 0 ? state_->worker_count : by_cores,
-                            /*grows=*/true);
+                            /*grows=*/true, "worker");
   }
   Promise<> done;
   Future<> future = done.future();

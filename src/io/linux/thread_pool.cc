@@ -1,13 +1,14 @@
 #include "io/linux/thread_pool.h"
 
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include "io/linux/tuning.h"
 
 namespace tierswap {
 
-ThreadPool::ThreadPool(LinuxLoop& loop, size_t threads, bool grows)
-    : loop_(loop), grows_(grows), usual_threads_(threads) {
+ThreadPool::ThreadPool(LinuxLoop& loop, size_t threads, bool grows, const char* name)
+    : loop_(loop), grows_(grows), name_(name), usual_threads_(threads) {
   const std::scoped_lock lock(mutex_);
   if (const Result<> grown = grow_to(threads); !grown)
     spdlog::warn("started only {} of {} threads: {}", live_threads_, threads,
@@ -75,6 +76,7 @@ void ThreadPool::watch(std::optional<uint64_t> begun_before) {
 }
 
 void ThreadPool::serve(Worker& worker) {
+  ::pthread_setname_np(::pthread_self(), name_);
   while (Job job = next_job(worker)) {
     Callback completion = job();
     last_finished_ = loop_.now();

@@ -24,8 +24,8 @@ class ThreadPool {
   //
   // If it `grows`, the loop starts more for the jobs that wait, while all are stuck or there is
   // none. That loop must run nothing once the pool has been destroyed. Any other pool throws if it
-  // gets no thread.
-  ThreadPool(LinuxLoop& loop, size_t threads, bool grows = false);
+  // gets no thread. `top` and `perf` show the threads by `name`.
+  ThreadPool(LinuxLoop& loop, size_t threads, bool grows = false, const char* name = "blocking");
   ~ThreadPool();
 
   void run(Job job);                 // Only the loop may call it.
@@ -46,6 +46,7 @@ class ThreadPool {
 
   LinuxLoop& loop_;
   const bool grows_;
+  const char* const name_;
   std::atomic<size_t> queued_ = 0;
   std::atomic<Time> last_finished_;
   std::atomic<bool> should_spin_ = false;

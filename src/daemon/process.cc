@@ -113,4 +113,20 @@ std::filesystem::path program_folder() {
   return std::filesystem::read_symlink("/proc/self/exe", ignored).parent_path();
 }
 
+Result<std::filesystem::path> find_library_to_preload(const std::string& name) {
+  const std::filesystem::path here = program_folder();
+  if (here.native().find_first_of(" :$") != std::string::npos) {
+    return fail(Code::invalid,
+                fmt::format("a library cannot be preloaded from '{}'; install tierswap in a folder "
+                            "whose path has no space, colon or dollar sign",
+                            here.string()));
+  }
+  for (const std::filesystem::path& folder : {here, here.parent_path() / "lib/tierswap"}) {
+    const std::filesystem::path library = folder / name;
+    if (Fd(::open(library.c_str(), O_RDONLY | O_CLOEXEC))) return library;
+    if (errno != ENOENT) return fail_errno("cannot read " + library.string());
+  }
+  return fail(Code::not_found, fmt::format("{} is not in {}; run `make`", name, here.string()));
+}
+
 }  // namespace tierswap

@@ -50,4 +50,8 @@ Result<> detach_once_ready();
 // The folder of the running program, which the project's other programs are installed beside.
 std::filesystem::path program_folder();
 
+// Beside the program in a build folder, or where the package puts it. The dynamic linker would only
+// warn of a library that it cannot read, and run the program without it.
+Result<std::filesystem::path> find_library_to_preload(const std::string& name);
+
 }  // namespace tierswap

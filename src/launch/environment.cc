@@ -14,27 +14,6 @@
 namespace tierswap::launch {
 namespace {
 
-namespace fs = std::filesystem;
-
-// Beside the program in a build folder, or where the package puts it. The dynamic linker would only
-// warn of a library that it cannot read, and the guest would run unpaged.
-Result<fs::path> find_library() {
-  const fs::path here = program_folder();
-  if (here.native().find_first_of(" :$") != std::string::npos) {
-    return fail(Code::invalid,
-                fmt::format("a library cannot be preloaded from '{}'; install tierswap in a folder "
-                            "whose path has no space, colon or dollar sign",
-                            here.string()));
-  }
-  for (const fs::path& folder : {here, here.parent_path() / "lib/tierswap"}) {
-    const fs::path library = folder / preload::kLibrary;
-    if (Fd(::open(library.c_str(), O_RDONLY | O_CLOEXEC))) return library;
-    if (errno != ENOENT) return fail_errno("cannot read " + library.string());
-  }
-  return fail(Code::not_found,
-              fmt::format("{} is not in {}; run `make`", preload::kLibrary, here.string()));
-}
-
 void set_variable(const char* name, const auto& value) {
   ::setenv(name, fmt::format("{}", value).c_str(), 1);
 }
@@ -49,7 +28,7 @@ void introduce_to_library(QemuCommand& command, const char* file) {
 }
 
 Result<> prepare_environment(const QemuCommand& command, const std::string& guest, Vm vm) {
-  const Result<fs::path> library = find_library();
+  const auto library = find_library_to_preload(preload::kLibrary);
   if (!library) return fail(library);
   if (vm.descriptor) set_variable(preload::kUserfaultfdDevice, vm.descriptor.get());
   if (const Result<> allowed = PagedMemory::probe(true); !allowed) {

@@ -17,8 +17,6 @@ namespace {
 
 constexpr double kPoolCopies = 2;
 
-std::filesystem::path hooks_library() { return program_folder() / "libtierswap-steady-drive.so"; }
-
 }  // namespace
 
 std::string SteadyDrives::describe() {
@@ -43,12 +41,12 @@ Result<SteadyDrives::Drive> SteadyDrives::make_drive(std::filesystem::path file)
 }
 
 Result<SteadyDrives> SteadyDrives::create(const std::filesystem::path& folder, ClusterPlan& plan) {
-  // The loader would only warn, and the drives would have no limit.
-  if (::access(hooks_library().c_str(), R_OK) != 0)
-    return fail_errno("the steady drive needs " + hooks_library().string());
+  const auto hooks = find_library_to_preload("libtierswap-steady-drive.so");
+  if (!hooks) return fail(hooks);
   plan.nvm_direct = true;
   plan.nvm_read_latency = plan.nvm_write_latency = {};
   SteadyDrives made;
+  made.hooks_ = *hooks;
   for (const std::string& node : node_names(plan)) {
     if (!host_named(node) && !node_named(node)) continue;
     auto drive = make_drive(folder / fmt::format("drive{}", made.drives_.size()));
@@ -64,7 +62,7 @@ void SteadyDrives::enter(const LocalNode& node) const {
   if (drive == drives_.end()) return;
   StorageConfig storage;
   storage.data = node.data;
-  ::setenv("LD_PRELOAD", hooks_library().c_str(), 1);
+  ::setenv("LD_PRELOAD", hooks_.c_str(), 1);
   ::setenv(DriveModel::kModelVariable, drive->second.file.c_str(), 1);
   ::setenv(DriveModel::kNvmVariable, nvm_path(storage).c_str(), 1);
 }

@@ -37,6 +37,7 @@ class SteadyDrives {
 
   static Result<Drive> make_drive(std::filesystem::path file);
 
+  std::filesystem::path hooks_;
   std::map<std::string, Drive> drives_;
 };
 

@@ -7,17 +7,21 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <algorithm>
+#include <array>
 #include <mutex>
 
 #include "attach/kernel_check.h"
 #include "attach/memfd.h"
+#include "host/pager/pin_search.h"
 #include "host/pager/tuning.h"
 
 namespace tierswap {
 namespace {
 
-// The pages of a range that are touched to learn its page size are this far apart.
-constexpr uint32_t kProbeStridePages = kPagesPerHugePage / 4;
+// So many pages of a range, evenly spaced, are looked at to learn its page size.
+constexpr uint32_t kProbes = 4;
+constexpr uint32_t kProbeStridePages = kPagesPerHugePage / kProbes;
 
 long faults_of_this_thread() {
   rusage usage{};
@@ -98,7 +102,7 @@ bool LinuxHugePages::while_split(PageRange range, PageNo present,
   for (int tries = 0;; ++tries) {
     bool is_split = false;
     const bool was_held = holder_.while_held(present, [&] {
-      is_split = is_small(range);
+      is_split = is_counted_as_small(range) || is_mapped_as_small(range);
       if (is_split) action();
     });
     if (!was_held) return false;
@@ -121,9 +125,21 @@ void LinuxHugePages::try_split(PageRange range) const {
   ::madvise(alias->as<char>(), kPageSize, MADV_COLD);
 }
 
+// A huge page has a reference for each of its parts, and only its first part has a count at all.
+// The caller's own hold may be one. False if the counts prove nothing.
+bool LinuxHugePages::is_counted_as_small(PageRange range) const {
+  const PinSearch& search = PinSearch::of_this_process();
+  if (search.way() != pb::PinSearchStatus::COUNTING) return false;
+  std::array<PageNo, kProbes> probes{};
+  for (uint32_t i = 0; i < kProbes; ++i) probes.at(i) = range.first + i * kProbeStridePages;
+  return std::ranges::all_of(search.counter().others(memory_, probes),
+                             [](std::optional<int> others) { return others && *others <= 1; });
+}
+
 // In a new mapping, the first touch of a huge page maps all of it. So the range is small only if
-// every touch faults. An unprivileged daemon has no more direct way to find out.
-bool LinuxHugePages::is_small(PageRange range) const {
+// every touch faults. Making and removing a mapping locks the daemon's address space and interrupts
+// each core that it runs on, so workers that do this often take turns. See journal/4050.
+bool LinuxHugePages::is_mapped_as_small(PageRange range) const {
   for (PageNo page = range.first; page < range.end(); page += kProbeStridePages) {
     if (!has_page(memory_, page)) return true;  // A touch would fill it.
   }

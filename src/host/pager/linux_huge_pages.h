@@ -42,7 +42,8 @@ class LinuxHugePages {
  private:
   Result<> check_support() const;
   bool advise_guest(PageRange pages, int advice) const;
-  bool is_small(PageRange range) const;
+  bool is_counted_as_small(PageRange range) const;
+  bool is_mapped_as_small(PageRange range) const;
   void try_split(PageRange range) const;
 
   const Fd& memory_;

@@ -14,4 +14,6 @@ The simulator leaves this check out on purpose. It retires living hosts to show 
 
 **Cost.** Removing a silent host takes 4 to 6 s longer, and up to 17 s in all if it has only just died (paper). A node that runs and cannot be reached must be stopped, or its key revoked, before it can be retired.
 
-**Limits.** An idle host without a pool writes nothing that the command could see. Pool nodes of 0.4.0 do not say whom they hear, and the command takes that for "nobody": an independent tester (a model) retired a living, idle host that way during an upgrade, in 2 runs of 2. It should refuse, or say that it could not ask.
+**During an upgrade.** Pool nodes of 0.4.0 do not say whom they hear, and the first fix took that for "nobody". An independent tester (a model) retired a living, idle host that way, in 2 runs of 2. A node's silence about the host now counts only if it runs the command's own release, and any other gets the order refused. So a host that dies in the middle of an upgrade is retired after the pool nodes' step, or with the earlier command. The test is `test_pool_nodes_of_the_fourth_release_cannot_say_whom_they_hear`.
+
+**Limits.** An idle host without a pool writes nothing that the command could see. Nor is a pool node waited for that the command cannot reach, even if it reaches none: a host must be removable beside a dead pool, and a refused connection does not show which of the two it is.

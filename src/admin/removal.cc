@@ -202,12 +202,16 @@ Task<Result<>> Removal::check_nobody_hears(uint32_t id, std::set<std::string> ad
   const Result<pb::DiskRecord> before = co_await registry_.disk(host);
   if (!before) co_return fail(before);
   std::optional<std::string> hearer;
+  std::set<std::string> unheard_by;
   for (Retry retry(loop_, tuning::kRemovalListenRetry); !hearer;) {
     co_await retry.wait();
     const Time asked_at = loop_.now();
     bool may_be_heard_yet = false;
     for (const auto& [node, reply] : co_await ask_all(pool, usage_request(id))) {
-      if (!reply.host_usage().has_heard_ms_ago()) continue;
+      if (!reply.host_usage().has_heard_ms_ago()) {
+        unheard_by.insert(node);
+        continue;
+      }
       const Duration ago = std::min<uint64_t>(reply.host_usage().heard_ms_ago(), UINT32_MAX) * 1ms;
       if (asked_at - ago > since) hearer = node;
       may_be_heard_yet |= ago < tuning::kLongestSilenceOfAHost;
@@ -215,11 +219,31 @@ Task<Result<>> Removal::check_nobody_hears(uint32_t id, std::set<std::string> ad
     const Result<pb::DiskRecord> now = co_await registry_.disk(host);
     if (!now) co_return fail(now);
     if (now->ledger_root() != before->ledger_root()) hearer = "etcd";
-    if (!hearer && (!may_be_heard_yet || asked_at >= until)) co_return {};
+    if (!may_be_heard_yet || asked_at >= until) break;
+  }
+  std::erase_if(pool, [&](const auto& entry) { return !unheard_by.contains(entry.first); });
+  Result<> unheard;
+  if (hearer) {
+    unheard = refuse_while_heard(host, *hearer);
+  } else {
+    unheard = co_await check_would_say(host, pool);
   }
   // It may have just come back, and can then speak for itself.
-  if (!(co_await ask_host(host, addresses)).empty()) co_return {};
-  co_return refuse_while_heard(host, *hearer);
+  if (unheard || !(co_await ask_host(host, addresses)).empty()) co_return {};
+  co_return unheard;
+}
+
+// For pool nodes that have not said that they hear the host. Up to 0.4.0, none ever does.
+Task<Result<>> Removal::check_would_say(std::string host, Addresses nodes) {
+  for (const auto& [node, reply] : co_await ask_all(nodes, status_request())) {
+    if (reply.release() == kRelease) nodes.erase(node);
+  }
+  if (nodes.empty()) co_return {};
+  co_return fail(Code::conflict,
+                 fmt::format("{} does not answer this machine, and {} cannot say whether it hears "
+                             "that host. Upgrade the pool nodes to {} first. Or make sure that the "
+                             "host is stopped, and use their release's command.",
+                             host, nodes.begin()->first, kRelease));
 }
 
 Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {

@@ -56,6 +56,7 @@ class Removal {
   void begin(std::string node);
   Task<Result<Report>> check_host(RemovalOrder order, Addresses pool);
   Task<Result<>> check_nobody_hears(uint32_t id, std::set<std::string> addresses, Addresses pool);
+  Task<Result<>> check_would_say(std::string host, Addresses nodes);
   Task<Result<Report>> check_pool_node(RemovalOrder order, Roster roster, Addresses pool,
                                        std::optional<Registry::Check>& check);
   Task<RiskSurvey> survey_for(std::string node, Addresses nodes, bool is_forced);

@@ -34,6 +34,12 @@ The first version still wrote an unchanged page whose eviction had been cancelle
 
 `WrongDisk` in `lab/sim/run/wrong_disk_test.cc`, which has the cases with a pool, and `wrong_drive_test`.
 
+## `vm unpage`
+
+A second independent tester (a model) ran `vm unpage` on the wrong drive. The host records every order of the API with the VM's quota, changed or not, so the start became final, and a guest that lacked a page was stopped. The order is now refused for as long as the hold lasts, and so is calling it off. After a drive is really lost, any `vm set` ends that, as the refusal says. `Unpaging` in `wrong_drive_test` shows both.
+
+To leave an unchanged quota unrecorded lost on paper. An order that meets a missing page is called off after 30 s, and the guest must then store pages to get back under its limit.
+
 ## Cost
 
 After a drive is really lost, a guest that needs a lost page waits instead of being stopped, until anything on the host changes. If every guest waits, that is the operator's first `vm rm --force`, or the next guest's start. A guest that never writes runs in few frames until then. A guest may hold 64 KiB more than its limit for each start on that drive.

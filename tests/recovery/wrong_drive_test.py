@@ -6,9 +6,10 @@ import threading
 import unittest
 
 from tests.harness.cluster import Cluster
+from tests.harness.idle_qemu import QEMU, IdleQemu
 from tests.harness.memory_guest import PAGE, MemoryGuest
 from tests.harness.nbd_client import NbdClient
-from tests.harness.processes import wait_until
+from tests.harness.processes import TIERSWAP, wait_until
 
 HOST = "host/0"
 PAGES, RESIDENT = 2048, 256
@@ -57,6 +58,39 @@ class WrongDrive(unittest.TestCase):
         self.assertFalse(self.guest.stopped)
         self.assert_whole_on_the_right_drive()
         reader.join()
+
+
+class Unpaging(unittest.TestCase):
+    """The host is on an old drive, which has all of a QEMU's pages. Only the right one has the swap disk's."""
+
+    def setUp(self) -> None:
+        self.cluster = cluster = self.enterContext(Cluster(pool_nodes=0, etcd_nodes=1, host_nvm="128MiB", host_dram="0", sharing="none"))
+        self.uri = cluster.add_vm("disk", size=PAGES * PAGE)
+        cluster.add_vm("web", size="32MiB")
+        image = cluster.scratch / "image"
+        image.write_bytes(b"".join(map(contents, range(PAGES))))
+        self.qemu = self.enterContext(IdleQemu(cluster, [
+            TIERSWAP, "run", "web", "--resident", "4MiB", "--", QEMU, "-m", 32, "-device", f"loader,file={image},addr=0x1000000,force-raw=on"]))
+        self.assertGreater(self.qemu.paged_bytes(), 0)
+        cluster.crash(HOST)  # A new pager leaves an idle guest's pages where they are.
+        old = cluster.snapshot(HOST)
+        with NbdClient(self.uri) as disk:
+            self.assertEqual(disk.write(0, contents(PAGES)), 0)
+        self.right = cluster.snapshot(HOST)
+        cluster.crash(HOST, lambda name: cluster.roll_back(name, old))
+
+    def test_it_is_refused_and_the_right_drive_stays_whole(self) -> None:
+        order = self.cluster.command("vm", "unpage", "web", check=False)
+        self.cluster.crash(HOST, lambda name: self.cluster.roll_back(name, self.right))
+        with NbdClient(self.uri) as disk:
+            self.assertTrue(disk.read(0, PAGE) == contents(PAGES))
+        self.assertIn("old or empty drive", order.stderr)
+        self.cluster.command("vm", "unpage", "web")
+
+    def test_it_works_once_the_operator_has_changed_a_vm(self) -> None:
+        self.cluster.command("vm", "set", "web", "--weight", 1)
+        self.cluster.command("vm", "unpage", "web")
+        self.assertEqual(self.qemu.monitor("query-status")["status"], "prelaunch")
 
 
 if __name__ == "__main__":

@@ -263,6 +263,13 @@ Task<Result<pb::PageMap>> ShardThread::map_vm_on_shard(std::string name) {
 
 Task<Result<>> ShardThread::set_vm_on_shard(pb::VmLimits limits) {
   if (const Result<> open = sockets_.check_open(limits.name()); !open) co_return open;
+  // The order is recorded as a change of the VM, and a guest that is called back stores pages.
+  if (limits.has_unpage() && shard_->may_be_on_wrong_disk()) {
+    co_return fail(Code::conflict,
+                   "its host has started on an old or empty drive, and `vm unpage` would make "
+                   "that final. If it is the wrong drive, stop the daemon, and mount the right "
+                   "one. If that is lost for good, first change any VM of the host with `vm set`");
+  }
   const auto rate =
       limits.has_swap_rate_bytes() ? std::optional(limits.swap_rate_bytes()) : std::nullopt;
   Task<Result<>> set_quota = shard_->set_quota(limits.name(), limits.quota_bytes(), rate);

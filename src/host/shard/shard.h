@@ -54,6 +54,7 @@ class Shard {
   Task<Result<>> confirm_removals();
   // Looks at the disk itself, whose loss the shard would otherwise notice only later.
   Task<Result<>> check_disk();
+  bool may_be_on_wrong_disk() const;  // See IndexWriter.
   // Refuses a quota below what the VM has stored. A new swap rate is recorded in the same change.
   Task<Result<>> set_quota(std::string name, uint64_t quota_bytes,
                            std::optional<uint64_t> swap_rate_bytes = {});

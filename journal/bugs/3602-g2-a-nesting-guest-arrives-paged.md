@@ -26,7 +26,7 @@ As the last guard, the library ends a QEMU that gives a processor `EFER.SVME` or
 
 ## Cost
 
-- A guest with the host's processor arrives unpaged if it changes its name, or if either daemon is older than 0.5.0.
+- A guest with the host's processor arrives unpaged if it changes its name, or if the target's daemon is older than 0.5.0.
 - `tierswap run` refuses to resume such a guest without `--from`, unless `-cpu` turns the feature off.
 
 ## What is left

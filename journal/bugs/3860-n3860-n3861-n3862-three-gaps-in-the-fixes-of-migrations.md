@@ -10,4 +10,6 @@ Found by an independent tester (a model), who attacked the fixes of G2, N2244 an
 
 **Cost.** None.
 
-**What is left.** A source whose daemon still runs 0.4.0 cannot show that its guest is paged. Such a guest with the host's processor arrives unpaged, or `tierswap run` refuses it until `-cpu` has `,-vmx` or `,-svm`.
+**A source of 0.4.0.** That daemon does not say whether its guest is paged, so the first fix still refused it, which blocked an upgrade by migration. Its record is no proof, since it also hands over that of a stock QEMU whose launcher got a VM: that was G2. But it names hot pages only if a pager has the guest. So the target asks for one hot page, and takes any bitmap for a yes. `SourceOfTheFourthRelease` in `named_source_test` has both sides. It costs the source one more pass over the guest's page states.
+
+**What is left.** A guest that a daemon of 0.4.0 has unpaged, or that has 1 TiB or more, gets no bitmap. It arrives unpaged, or `tierswap run` refuses it until `-cpu` has `,-vmx` or `,-svm`.

@@ -162,8 +162,11 @@ Task<> SourceSearch::await_answers(Duration patience, size_t other_tasks) {
 Task<bool> SourceSearch::is_paged_there() {
   co_await find_record(/*asks_every_host=*/true);
   if (!source_) co_return false;
-  const Result<pb::Handover> answer = co_await ask(*source_, guest_, 0);
-  co_return answer && answer->is_attached();
+  Result<pb::Handover> answer = co_await ask(*source_, guest_, 0);
+  // A daemon before 0.5.0 hands over a stock QEMU's record too, and does not say which it is. But
+  // only a pager names hot pages.
+  if (answer && !answer->is_attached()) answer = co_await ask(*source_, guest_, 1);
+  co_return answer && (answer->is_attached() || !answer->hot_pages().empty());
 }
 
 Task<Bytes> SourceSearch::hot_pages(uint32_t count) {

@@ -1,6 +1,6 @@
 """Plays scenarios one after another, and prints the figures of each on one line.
 
-    python3 -m tests.measurements.storm_row [--keep-json DIR] "kestrel-week --steady-drive" "my.toml --bare-disk" ...
+    python3 -m tests.measurements.storm_row [--detail] [--keep-json DIR] "kestrel-week --steady-drive" "my.toml --bare-disk" ...
 
 Each argument is a scenario, by its name in workloads/ or as a file, and its options for `bench`. A line reads:
 
@@ -17,6 +17,15 @@ Each argument is a scenario, by its name in workloads/ or as a file, and its opt
     drive    how busy its drive was, in percent, and the MB/s that it wrote and read
     pool     the MB/s that a pool node's drive wrote
     rested   with --rest, the MB/s that the bare disk took just before the storm
+
+With --detail, a storm gets a second line:
+
+    took     the seconds after which half, nine tenths and all of its guests were done, and how many never were
+    tenths   their stall in each tenth, in percent
+    fault    their waits' p50 and p99, in microseconds
+    out      the swap-outs' p50, in ms
+    cores    what a host and the whole pool used
+    full     local NVM at the start, in percent
 """
 
 import argparse
@@ -71,11 +80,27 @@ def row(figures: Figures) -> str:
     return " ".join(parts)
 
 
-def play(run: str, result: Path) -> bool:
+def detail(figures: Figures) -> str:
+    storm = figures["storm"]
+    took, faults = storm["took_s"], storm["fault_us"]
+    text = (f"took {took['p50']:.2f}/{took['p90']:.2f}/{took['max']:.2f}/{storm['unfinished']} tenths "
+            + " ".join(f"{100 * share:.0f}" for share in storm["stall"]["tenths"])
+            + f" fault {faults['p50']:.0f}/{faults['p99']:.0f} out {figures['swap_out_us']['p50'] / 1e3:.0f}")
+    if not (used := storm["load"]):
+        return text
+    host_cores = sum(threads["cores"] for threads in used["host_threads"].values())
+    return f"{text} cores {host_cores:.1f}+{used['pool_cores']:.1f} full {100 * figures['local_fullness']['start']:.0f}"
+
+
+def play(run: str, result: Path, in_detail: bool) -> bool:
     scenario, *options = shlex.split(run)
     file = scenario if scenario.endswith(".toml") else ROOT / "workloads" / f"{scenario}.toml"
     done = subprocess.run([TIERSWAP, "bench", file, *options, "--json", result], capture_output=True, text=True)
-    line = row(json.loads(result.read_text())) if result.exists() else f"FAILED: {done.stderr.strip()[-200:]}"
+    if result.exists():
+        figures = json.loads(result.read_text())
+        line = row(figures) + (f"\n  {detail(figures)}" if in_detail and figures["storm"] else "")
+    else:
+        line = f"FAILED: {done.stderr.strip()[-200:]}"
     print(f"{Path(scenario).stem}: {line}", flush=True)
     return done.returncode == 0
 
@@ -83,13 +108,14 @@ def play(run: str, result: Path) -> bool:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--keep-json", type=Path, metavar="DIR", help="keep all figures in a new folder under this one")
+    parser.add_argument("--detail", action="store_true", help="add the second line")
     parser.add_argument("runs", nargs="+", metavar="RUN")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="storm-") as folder:
         if arguments.keep_json:
             arguments.keep_json.mkdir(parents=True, exist_ok=True)
             folder = tempfile.mkdtemp(prefix="storm-", dir=arguments.keep_json)
-        passed = [play(run, Path(folder, f"{number}.json")) for number, run in enumerate(arguments.runs)]
+        passed = [play(run, Path(folder, f"{number}.json"), arguments.detail) for number, run in enumerate(arguments.runs)]
     sys.exit(0 if all(passed) else 1)
 
 

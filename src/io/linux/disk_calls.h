@@ -30,6 +30,9 @@ class SectorBuffer {
 // A short read is an error.
 int read_fully(int file, uint64_t offset, std::span<char> into);
 
+// The same with direct I/O. The range may be any, and the file may end within its last sector.
+int read_direct(int file, uint64_t offset, std::span<char> into, uint64_t sector_size);
+
 // Fills in the data of those that succeed. False if the kernel does not permit io_uring.
 bool read_together(int file, std::span<NvmRead*> reads, uint64_t sector_size, Callback meanwhile);
 

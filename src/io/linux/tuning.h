@@ -45,9 +45,12 @@ constexpr Duration kMinOverlappedWait = 15us;
 // So many of one thread's reads or writes are with the device at once.
 constexpr unsigned kConcurrentTransfers = 64;
 // A read may wait behind all that the device has been given. So a thread starts no transfer while
-// so much is in flight, and long reads and writes go in pieces of the second size (journal/2723).
+// so much is in flight, and long writes go in pieces of the second size (journal/2723).
 constexpr uint64_t kMaxBytesInFlight = 1 * kMiB;
 constexpr uint64_t kMaxTransferBytes = 256 * kKiB;
+// A reader thread has one piece of a long read in flight, of at most this size. Commits wait behind
+// these too.
+constexpr uint64_t kMaxReadBytes = 128 * kKiB;
 // A thread that waits for one read polls for this long before it sleeps, if cores are spare.
 constexpr Duration kReadPollTime = 200us;
 

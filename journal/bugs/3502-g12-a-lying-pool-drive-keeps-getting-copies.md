@@ -23,6 +23,8 @@ After three such probes the disk has failed, like one that fails every read: hos
 
 A second independent tester (a model) let a drive drop its writes for only 1.6 s. The node found its newest copy wrong, mended that one, and checked no other. With one more lost drive, 18 to 36 of 200 pages were gone, where a lie of 2.9 s lost none. So one sign of a lie now has every copy checked that arrived since the probe before, or arrives until the next (`.OneThatLosesNewCopiesBrieflyHasThemAllMended`).
 
+That still left two gaps, which a tester suspected and the simulator showed. A probe that read no new copy ended the doubt: one on an idle node, or one that reviewed three wrong samples and found them mended. Copies that were lost just afterwards stayed unchecked, if good ones came before the next probe. The doubt now lasts until a sample reads right (`DiskThatLosesNewCopies`). A disk that dropped mended blocks too, for 2.1 to 5.9 s, had left no bad copy even before.
+
 A lie that falls wholly between two probes is damage like any other, which only the scrub or a read finds.
 
 ## Test

@@ -116,6 +116,40 @@ TEST_F(FailedDisk, OneThatLosesNewCopiesBrieflyHasThemAllMended) {
         << lost;
 }
 
+// It keeps its superblocks and takes mended blocks, so only the samples of new copies show the lie.
+struct DiskThatLosesNewCopies : FailedDisk {
+  void store_for(Duration time, bool is_lost) {
+    for (const Time end = pool.world.loop.now() + time; pool.world.loop.now() < end; ++count) {
+      ASSERT_TRUE(owner.put(0, 1, count, kBlockSize));
+      if (is_lost) disk.flip_bit(place_of(count));
+      pool.world.run_for(200ms);
+    }
+  }
+  void expect_all_to_be_mended() {
+    store_for(2s, /*is_lost=*/false);
+    expect_it_to_count_for(5);
+    for (uint64_t copy = kSegments; copy < count; ++copy)
+      EXPECT_NE(place_of(copy), Bytes::npos) << copy;
+  }
+  size_t place_of(uint64_t copy) {
+    return disk.durable().read(0, disk.size()).find(TestOwner::contents(copy, kBlockSize));
+  }
+
+  uint64_t count = kSegments;
+};
+
+TEST_F(DiskThatLosesNewCopies, UntilJustAfterItsSamplesWereMendedHasThemAllMended) {
+  store_for(4200ms, /*is_lost=*/true);
+  expect_all_to_be_mended();
+}
+
+TEST_F(DiskThatLosesNewCopies, BeforeAndAfterAPauseHasThemAllMended) {
+  store_for(1s, /*is_lost=*/true);
+  pool.world.run_for(3s);
+  store_for(200ms, /*is_lost=*/true);
+  expect_all_to_be_mended();
+}
+
 TEST_F(FailedDisk, OneWhoseStoredCopiesHaveAllRottedHasNotFailed) {
   const Bytes image = disk.durable().read(0, disk.size());
   for (uint64_t count = 0; count < kSegments; ++count) {

@@ -6,7 +6,7 @@
 namespace tierswap {
 
 // A lie that is too short to fail the disk has spoilt copies all the same, also just after the last
-// probe that saw it.
+// probe that saw it. It may have gone on for as long as no sample has read right since.
 Task<bool> ReadBack::finds_lie() {
   const std::vector<SegmentKey> fresh = store_.take_new();
   const auto loses_copies = [this] {
@@ -14,13 +14,13 @@ Task<bool> ReadBack::finds_lie() {
   };
   const bool is_stale =
       failed_with(co_await check_still_there(nvm_, {}, journal_.counter().commits), Code::lost);
-  bool is_in_doubt = is_stale;
+  bool is_in_doubt = is_stale || !wrong_blocks_.empty();
   if (is_stale) {
     std::ignore = journal_.durable();  // A failed node has no other commit to show its recovery.
   } else if (loses_copies()) {
     co_await review_wrong_blocks();
   } else if (!fresh.empty()) {
-    is_in_doubt = co_await sample_is_wrong(fresh.back());
+    is_in_doubt |= co_await sample_is_wrong(fresh.back());
   }
   if (std::exchange(was_in_doubt_, is_in_doubt) || is_in_doubt)
     std::ranges::for_each(fresh, suspect_);

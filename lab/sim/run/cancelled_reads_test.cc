@@ -44,6 +44,15 @@ TEST_F(DamagedLocalPage, IsRetriedAfreshOnlyOnceAnErrorWasReported) {
   EXPECT_GE(time_to_fail(Need::read), 2s);
 }
 
+TEST_F(DamagedLocalPage, IsRetriedAfreshBesideAReadThatIsStillUnderWay) {
+  Scope earlier;
+  earlier.spawn([](Script& run, PageNo wanted) -> Task<> {
+    std::ignore = co_await run.vm().space()->swap_in(wanted, Need::read);
+  }(script, page));
+  script.world.run_for(1s);
+  EXPECT_GE(time_to_fail(Need::read), 2s);
+}
+
 TEST_F(DamagedLocalPage, FailsInTimeIfEachAttemptIsSlow) {
   disk.read_latency = 120ms;
   const Duration took = time_to_fail(Need::read);

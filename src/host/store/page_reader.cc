@@ -39,11 +39,14 @@ void open_all(const VmState& vm, std::span<PageCopy> copies, std::span<const Nvm
 PageReader::Failures PageReader::failures_of(PageRef page, PageEntry entry) const {
   const auto found = failures_.find(page);
   const bool counts = found != failures_.end() && found->second.entry == entry &&
+                      found->second.reader.expired() &&
                       loop_.now() - found->second.last < tuning::kRecordFailuresLifetime;
   return counts ? found->second : Failures{entry};
 }
 
-void PageReader::note_failures(PageRef page, Failures failures) {
+void PageReader::note_failures(PageRef page, Failures failures, std::shared_ptr<Done>& reader) {
+  if (!reader) reader = std::make_shared<Done>();
+  failures.reader = reader;
   failures_.insert_or_assign(page, failures);
   if (failures.last < next_sweep_) return;
   next_sweep_ = failures.last + tuning::kRecordFailuresLifetime;
@@ -59,6 +62,7 @@ Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEn
   const PageRef ref{vm.id(), page};
   Duration tried = failures_of(ref, entry).tried;
   Time counted_until = loop_.now();
+  std::shared_ptr<Done> reader;
   for (Retry retry(loop_, tuning::kUnreadableRecordRetry);; co_await retry.wait()) {
     const auto record = co_await (retry.attempts() == 1 ? local_.read(entry.location)
                                                         : local_.read_again(entry.location));
@@ -72,7 +76,7 @@ Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEn
     const Time now = loop_.now();
     tried += std::min<Duration>(now - std::exchange(counted_until, now),
                                 tuning::kMaxTimePerRecordAttempt);
-    if (asker == Asker::client) note_failures(ref, {entry, tried, now});
+    if (asker == Asker::client) note_failures(ref, {entry, tried, now}, reader);
     if (retry.attempts() > 1 && tried >= tuning::kMinUnreadableRecordTime) break;
   }
   rare_path<"host: a local record is corrupt">();
@@ -89,10 +93,11 @@ Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEnt
   const auto is_live = [&] { return vm.table.get(page) == entry; };
   const PageRef ref{vm.id(), page};
   Failures failures = purpose == Purpose::fetch ? failures_of(ref, entry) : Failures{};
+  std::shared_ptr<Done> reader;
   const auto on_bad_copy = [&](PoolNodeId node, PoolReader::Attempts attempts) {
     failures.in_pool[node] = attempts;
     failures.last = loop_.now();
-    if (purpose == Purpose::fetch) note_failures(ref, failures);
+    if (purpose == Purpose::fetch) note_failures(ref, failures, reader);
   };
   const Serial segment = segments_.at(entry.location.segment()).name;
   const bool is_check = purpose == Purpose::check;

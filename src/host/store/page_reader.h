@@ -37,7 +37,7 @@ class PageReader {
   // fails with `lost` if no record is left, and with `corrupt` if there is one that does not read
   // right for now.
   Task<Result<FetchedPage>> fetch(VmState& vm, PageNo page, Asker asker);
-  // A client's fetch goes on with the last one's retries. After this call, they begin anew.
+  // A client's fetch goes on with an ended one's retries. After this call, they begin anew.
   void forget_failures(PageRef page) { failures_.erase(page); }
 
   // These three implement DirectReader, for any thread.
@@ -71,10 +71,12 @@ class PageReader {
     Duration tried{};  // If it is local.
     Time last;
     PoolReader::AttemptsByNode in_pool;
+    std::weak_ptr<Done> reader;  // While that read goes on, a second one gets retries of its own.
   };
 
   Failures failures_of(PageRef page, PageEntry entry) const;
-  void note_failures(PageRef page, Failures failures);
+  // The read keeps `reader`, which is empty at first, until it ends or is cancelled.
+  void note_failures(PageRef page, Failures failures, std::shared_ptr<Done>& reader);
   Task<Result<PackedPage>> read_local(VmState& vm, PageNo page, PageEntry entry, Asker asker);
   Task<Result<PackedPage>> read_pool(VmState& vm, PageNo page, PageEntry entry, Purpose purpose);
 

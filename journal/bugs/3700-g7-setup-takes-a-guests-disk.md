@@ -12,7 +12,9 @@
 | Compare the device numbers of all open files in `/proc` | Chosen. It finds any writer, of the device or of the drive whose partition it is |
 | Do that at every start | No. A device with the node's own superblocks is the node's, and a refusal would freeze its guests |
 
-**Test.** `setup_test` runs QEMU on the drive, also through a node of its own. `device_test` has the daemon's side.
+A second tester (a model) suspected ways in that have other device numbers, and a node did take a drive that was in use through a loop device or `/dev/ng0n1`. A loop device on the drive is now found by its `backing_file` in `/sys`. The drive's character devices, `/dev/ng*`, `/dev/sg*` and `/dev/bsg/*`, count as the drive. Asking each loop device by ioctl would also find one whose node has been deleted, but it needs root, and an open can hang.
+
+**Test.** `setup_test` runs QEMU on the drive, also through a node of its own. `device_test` has the daemon's side and the loop device. `tests.kernels.drives` has the character devices, of emulated NVMe and SCSI drives.
 
 **Cost.** Two passes over `/proc` at a first start. A script that keeps a blank device open for writing must close it first; two of our own tests did that.
 

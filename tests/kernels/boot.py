@@ -24,6 +24,9 @@ RAM_MIB = 2048
 # An emulated processor is too slow for the kernel's checks of its clocks. `init` starts the other processors: see linux_guest.py.
 KERNEL_OPTIONS = "console=ttyS0 loglevel=3 panic=-1 no_timer_check tsc=reliable mitigations=off maxcpus=1"
 
+BLANK_DRIVES = ["-blockdev", f"null-co,node-name=nvme,size={64 << 20},read-zeroes=on", "-device", "nvme,drive=nvme,serial=blank",
+                "-blockdev", f"null-co,node-name=scsi,size={64 << 20},read-zeroes=on", "-device", "virtio-scsi", "-device", "scsi-hd,drive=scsi"]
+
 
 def share(folder: Path, tag: str, *options: str) -> list[str]:
     path = str(folder).replace(",", ",,")
@@ -50,7 +53,7 @@ def boot(kernel: str, processors: int, nodes: int, command: list[str], job: Path
     subprocess.run(["qemu-system-x86_64", "-accel", "tcg", "-cpu", "max", "-smp", str(processors), "-m", str(RAM_MIB), "-nodefaults", "-no-reboot",
                     *numa_options(nodes, processors),
                     "-display", "none", "-serial", "stdio", "-kernel", files / "vmlinuz", "-initrd", files / "initrd", "-append", KERNEL_OPTIONS,
-                    "-drive", f"file={job}/disk,format=raw,if=virtio,cache=unsafe", *share(job, "job"),
+                    "-drive", f"file={job}/disk,format=raw,if=virtio,cache=unsafe", *BLANK_DRIVES, *share(job, "job"),
                     *(word for number, folder in enumerate(SHARED) for word in share(folder, f"share{number}", "readonly=on"))],
                    stdin=subprocess.DEVNULL, check=True)
     if not (job / "status").exists():

@@ -20,7 +20,8 @@ mkdir -p "$work/root/modules"
 cp "$here/init" "$busybox" "$work/root"
 /sbin/depmod --basedir "$work/debian" "$release"
 /sbin/modprobe --dirname "$work/debian" --set-version "$release" --config /dev/null --show-depends --all \
-  virtio_pci virtio_blk 9pnet_virtio 9p crc32c_generic ext4 kvm_amd loop raid0 raid1 dm_mod |
+  virtio_pci virtio_blk 9pnet_virtio 9p crc32c_generic ext4 kvm_amd loop raid0 raid1 dm_mod \
+  nvme virtio_scsi sd_mod sg |
   awk '$1 == "insmod" && !seen[$2]++ { print 100 + NR, $2 }' |
   while read -r number module; do
     xzcat --force "$module" >"$work/root/modules/$number-$(basename "$module" .xz)"

@@ -119,6 +119,13 @@ class Nodes(DriveTest):
         self.cluster.kill("pool/1")
         self.check()
 
+    def test_a_drive_that_is_open_as_a_character_device_is_refused(self) -> None:
+        self.cluster.kill("pool/1")
+        for drive, passage in ("/dev/nvme0n1", "/dev/ng0n1"), ("/dev/sda", "/dev/sg0"), ("/dev/sda", *Path("/dev/bsg").iterdir()):
+            self.cluster.wipe("pool/1")
+            with self.subTest(passage), open(os.open(passage, os.O_RDWR), "rb"):
+                self.assertIn(f"is in use: process {os.getpid()}", self.refusal("pool/1", nvm_device=drive))
+
     def test_a_device_that_is_not_blank_and_free_is_refused_and_left_alone(self) -> None:
         taken = self.drive(4096, 32)
         self.restart("pool/0", self.cluster.wipe, nvm_device=taken)

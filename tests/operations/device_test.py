@@ -78,6 +78,13 @@ class Devices(unittest.TestCase):
         with guest_on(device) as complaint:
             self.assertRegex(complaint, "Failed to get .* lock")
 
+    def test_nor_through_a_loop_device(self) -> None:
+        device = self.give_the_host_a_blank_device()
+        loop = run("/usr/sbin/losetup", "--find", "--show", device).stdout.strip()
+        self.addCleanup(run, "/usr/sbin/losetup", "--detach", loop)
+        with guest_on(loop):
+            self.assertIn(f"is in use: {loop} lies on it", self.refusal())
+
     def test_no_refusal_advises_erasing_what_the_name_has_moved_to(self) -> None:
         self.drive.give_to(self.cluster, HOST)
         self.assert_serves()

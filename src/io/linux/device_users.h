@@ -14,7 +14,8 @@ namespace tierswap {
 Result<> warn_others_off(const Fd& device, const std::filesystem::path& path);
 
 // Fails if another process has a lock on the device, or has it or its whole drive open for
-// writing. Without root, it sees the open files only of this user's processes.
+// writing, or if a loop device lies on either. Without root, it sees the open files only of this
+// user's processes.
 Result<> check_has_no_other_user(const Fd& device, const std::filesystem::path& path);
 
 }  // namespace tierswap

@@ -27,7 +27,8 @@ The drive has one queue in order of arrival: 2 GB/s for reads and writes togethe
 
 ## Where it is not a drive
 
-- The copy costs the calling thread time that a real drive's DMA would not, although that overlaps the wait. The block layer's cost is missing.
+- The copy costs the calling thread time that a real drive's DMA would not, although that overlaps the wait. The block layer's cost is missing. At first a small write cost the writer 23 µs, against the model's 2, which tilted the figures against filling gaps. Ten of those set a timer for an end that had already passed, and that is now left out. Eight are the copy.
+- Each `pread` of any file costs an `fstat` more, which is about 1.5 µs for each evicted page.
 - A real drive works on several requests at once, so a short read can pass a long one. Here it cannot, which is hard on bystanders.
 - A limited pool node takes 170 ms over one segment of 2 MiB. A busy real one takes about 50 ms over the segments of many hosts. So `--pool-rate` is harder on latency than the storm that it stands for.
 - etcd's member is in memory too, and its syncs cost nothing. No storm waits for it.

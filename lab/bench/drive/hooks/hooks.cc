@@ -128,9 +128,12 @@ void serve(io_uring* ring, const io_uring_sqe& entry, Time start, __kernel_times
   const int result = moved < 0 ? -errno : static_cast<int>(moved);
   end = {at / 1s, (at % 1s) / 1ns};
 
-  io_uring_sqe* timer = ::io_uring_get_sqe(ring);
-  ::io_uring_prep_timeout(timer, &end, 0, IORING_TIMEOUT_ABS | IORING_TIMEOUT_ETIME_SUCCESS);
-  timer->flags = IOSQE_IO_LINK | IOSQE_CQE_SKIP_SUCCESS;
+  // Setting a timer can cost a virtual machine five times as much as the request costs the drive.
+  if (at > now().time_since_epoch()) {
+    io_uring_sqe* timer = ::io_uring_get_sqe(ring);
+    ::io_uring_prep_timeout(timer, &end, 0, IORING_TIMEOUT_ABS | IORING_TIMEOUT_ETIME_SUCCESS);
+    timer->flags = IOSQE_IO_LINK | IOSQE_CQE_SKIP_SUCCESS;
+  }
   io_uring_sqe* message = ::io_uring_get_sqe(ring);
   ::io_uring_prep_msg_ring(message, ring->ring_fd, result, entry.user_data, 0);
   message->flags = IOSQE_CQE_SKIP_SUCCESS;

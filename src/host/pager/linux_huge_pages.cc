@@ -102,7 +102,7 @@ bool LinuxHugePages::while_split(PageRange range, PageNo present,
   for (int tries = 0;; ++tries) {
     bool is_split = false;
     const bool was_held = holder_.while_held(present, [&] {
-      is_split = is_counted_as_small(range) || is_mapped_as_small(range);
+      is_split = is_small(range);
       if (is_split) action();
     });
     if (!was_held) return false;
@@ -115,8 +115,10 @@ bool LinuxHugePages::while_split(PageRange range, PageNo present,
 // process maps any. It does not say whether it did. Any other reference to the page defeats it,
 // even that of a thread which is just faulting on it.
 void LinuxHugePages::try_split(PageRange range) const {
-  advise_guest({range.first, 1}, MADV_COLD);
-  advise_guest({range.first + 1, range.count - 1}, MADV_COLD);
+  for (const PageRange part : {PageRange{range.first, 1}, {range.first + 1, range.count - 1}}) {
+    advise_guest(part, MADV_COLD);
+    if (counted_size(range) == PageSize::small) return;
+  }
   if (!has_page(memory_, range.first)) return;
   const Result<Mapping> alias = Mapping::aligned(memory_, kHugePageSize, range.first * kPageSize);
   if (!alias) return;
@@ -125,24 +127,33 @@ void LinuxHugePages::try_split(PageRange range) const {
   ::madvise(alias->as<char>(), kPageSize, MADV_COLD);
 }
 
-// A huge page has a reference for each of its parts, and only its first part has a count at all.
-// The caller's own hold may be one. False if the counts prove nothing.
-bool LinuxHugePages::is_counted_as_small(PageRange range) const {
+// A huge page has a reference for each of its parts, and only its first part has a count at all. A
+// small page may have a few, such as the caller's own hold.
+LinuxHugePages::PageSize LinuxHugePages::counted_size(PageRange range) const {
   const PinSearch& search = PinSearch::of_this_process();
-  if (search.way() != pb::PinSearchStatus::COUNTING) return false;
+  if (search.way() != pb::PinSearchStatus::COUNTING) return PageSize::unknown;
   std::array<PageNo, kProbes> probes{};
   for (uint32_t i = 0; i < kProbes; ++i) probes.at(i) = range.first + i * kProbeStridePages;
-  return std::ranges::all_of(search.counter().others(memory_, probes),
-                             [](std::optional<int> others) { return others && *others <= 1; });
+  const std::vector<std::optional<int>> counts = search.counter().others(memory_, probes);
+  const auto is_low = [](std::optional<int> count) {
+    return count && *count < ReferenceCounter::kMaxCount;
+  };
+  if (std::ranges::all_of(counts, is_low)) return PageSize::small;
+  const bool has_only_head = counts[0] == ReferenceCounter::kMaxCount &&
+                             std::ranges::count(counts, std::optional<int>()) == kProbes - 1;
+  return has_only_head ? PageSize::huge : PageSize::unknown;
 }
 
 // In a new mapping, the first touch of a huge page maps all of it. So the range is small only if
-// every touch faults. Making and removing a mapping locks the daemon's address space and interrupts
-// each core that it runs on, so workers that do this often take turns. See journal/4050.
-bool LinuxHugePages::is_mapped_as_small(PageRange range) const {
+// every touch faults. That is the last resort: a mapping locks the daemon's address space, and
+// interrupts each core that it runs on, so workers that make many take turns. See journal/4050.
+bool LinuxHugePages::is_small(PageRange range) const {
+  const PageSize counted = counted_size(range);
+  if (counted == PageSize::small) return true;
   for (PageNo page = range.first; page < range.end(); page += kProbeStridePages) {
     if (!has_page(memory_, page)) return true;  // A touch would fill it.
   }
+  if (counted == PageSize::huge) return false;
   const Result<Mapping> alias = Mapping::aligned(memory_, kHugePageSize, range.first * kPageSize);
   if (!alias) return false;
   for (uint32_t page = 0; page < range.count; page += kProbeStridePages) {

@@ -40,10 +40,12 @@ class LinuxHugePages {
   bool can_split() const { return holder_.works(); }
 
  private:
+  enum class PageSize : uint8_t { unknown, small, huge };
+
   Result<> check_support() const;
   bool advise_guest(PageRange pages, int advice) const;
-  bool is_counted_as_small(PageRange range) const;
-  bool is_mapped_as_small(PageRange range) const;
+  PageSize counted_size(PageRange range) const;
+  bool is_small(PageRange range) const;
   void try_split(PageRange range) const;
 
   const Fd& memory_;

@@ -12,6 +12,8 @@ namespace tierswap {
 
 class ReferenceCounter {
  public:
+  static constexpr int kMaxCount = 14;
+
   // The first call loads it, which needs CAP_BPF and CAP_PERFMON, or CAP_SYS_ADMIN, and a kernel
   // with BTF. `unreachable` means that a shortage was in the way, which the next process may not
   // meet.
@@ -19,7 +21,7 @@ class ReferenceCounter {
 
   // The references besides those of the file and its mappings. Nothing is known of a hole, or of a
   // page that the kernel is moving or has swapped out. A part of a huge page never has none.
-  // More than 14 count as 14.
+  // More than kMaxCount count as that.
   std::optional<int> others(const Fd& memory, PageNo page) const {
     return others(memory, std::span(&page, 1))[0];
   }

@@ -50,6 +50,26 @@ TEST_F(SmallRangeTest, IsKnownWithoutMappingIt) {
   EXPECT_LT(page_faults() - before, kRange.count);
 }
 
+TEST_F(SmallRangeTest, AHugePageThatItsGuestMapsIsSplitWithoutMappingIt) {
+  const Mapping huge = Mapping::aligned(guest_->memory, kHugePageSize).value();
+  other_ = Mapping();
+  const Userfaultfd faults = Userfaultfd::create({huge.address(), kRange.count}, false).value();
+  const LinuxHugePages pages(guest_->memory, faults, note_, process_);
+  ASSERT_TRUE(faults.set_registered(kRange, false));
+  constexpr int kRounds = 32;
+  long faulted = 0;
+  for (int round = 0; round < kRounds; ++round) {
+    ::madvise(huge.bytes().data(), kHugePageSize, MADV_POPULATE_WRITE);
+    if (::madvise(huge.bytes().data(), kHugePageSize, MADV_COLLAPSE) != 0)
+      GTEST_SKIP() << "the kernel has no huge page to spare";
+    ::madvise(huge.bytes().data(), kHugePageSize, MADV_POPULATE_WRITE);
+    const long before = page_faults();
+    ASSERT_TRUE(pages.while_split(kRange, 0, [] {}));
+    faulted += page_faults() - before;
+  }
+  EXPECT_LT(faulted, kRounds);
+}
+
 // The pin keeps it from being split.
 TEST_F(SmallRangeTest, IsNeverAHugePageWhicheverPartIsHeld) {
   const Mapping huge = Mapping::aligned(guest_->memory, kHugePageSize).value();

@@ -49,7 +49,7 @@ void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
     } else if (batch.copies.empty()) {
       memory_.stamp(FaultStep::prefetch);
     }
-    if (is_hole) used += prefetcher_->on_miss(fault.page, prefetch_price_.get(), wanted);
+    if (is_hole) used += prefetcher_->on_miss(fault.page, price_after(fault.page), wanted);
   }
   std::erase_if(wanted, [this](PageNo page) { return !may_prefetch(page); });
   if (used > 0 || !wanted.empty()) {
@@ -125,6 +125,12 @@ void DirectLoader::set_low_watermark(int64_t frames) {
 // are reserved if all pages fit, and then a prefetch causes no eviction.
 bool DirectLoader::may_prefetch(PageNo page) const {
   return !is_overloaded_ || reserved_frames_ == 0 || !memory_.is_saved(page);
+}
+
+// The same goes for the pages that follow it. At a busy host's price, a growing guest would fault
+// several times as often, just when each fault waits longest for a core.
+float DirectLoader::price_after(PageNo missed) const {
+  return memory_.is_saved(missed) ? prefetch_price_.get() : PrefetchPrice::kLowest;
 }
 
 // A few pages cost the guest less time here, where they share the fault's read, than waking a

@@ -49,6 +49,7 @@ class DirectLoader final : public GuestMemory::Observer {
   std::vector<PoolRead> ask_pool(Batch& batch);
   bool will_be_installed(PageNo page) const;
   bool may_prefetch(PageNo page) const;
+  float price_after(PageNo missed) const;
   PageCopy locate(PageNo saved) const;
   bool try_add(Batch& batch, PageNo page, Need need);
   void prefetch(std::span<const PageNo> pages, Batch& beside);

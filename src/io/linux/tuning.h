@@ -28,9 +28,6 @@ constexpr size_t kMaxWorkersOnManyCores = 16;
 // So many of them do nearly all of a host's steady work. With the loop, they fill the four cores
 // that it keeps for housekeeping.
 constexpr size_t kEverydayWorkers = 3;
-// So many of them do nearly all of a host's steady work. With the loop, they fill the four cores
-// that it keeps for housekeeping.
-constexpr size_t kEverydayWorkers = 3;
 // Workers that begin no waiting job for this long are taken to be stuck, as in a hung drive, and
 // more threads relieve them. A swap disk has taken its own batches back by then.
 constexpr Duration kStuckWorkersTime = 1s;

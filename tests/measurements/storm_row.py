@@ -55,7 +55,8 @@ def stall(guests: Figures) -> str:
 def load(used: Figures) -> str:
     """The loop is the busiest of the threads that keep the program's name."""
     threads, drives = used["host_threads"], used["drives"]
-    text = f"loop {100 * threads[Path(TIERSWAP).name]['busiest']:.0f} work {threads.get('worker', {}).get('cores', 0):.1f}"
+    work = sum(kind["cores"] for name, kind in threads.items() if name.startswith("worker"))
+    text = f"loop {100 * threads[Path(TIERSWAP).name]['busiest']:.0f} work {work:.1f}"
     if drive := drives.get("host", drives.get("shared")):
         text += (f" drive {100 * drive['busy']:.0f} w{drive['written_bytes_per_second'] / 1e6:.0f}"
                  f" r{drive['read_bytes_per_second'] / 1e6:.0f}")

@@ -9,6 +9,7 @@
 #include "host/pager/thread_stat.h"
 #include "host/pager/tuning.h"
 #include "io/linux/spare_cores.h"
+#include "io/linux/thread_pool.h"
 
 namespace tierswap {
 namespace {
@@ -68,8 +69,9 @@ void HousekeepingCores::update(Time now) {
   if (!has_changed || !was_ever_confined_) return;
   for (const auto& [id, name] : threads_) {
     // A VM's own thread must be freed, since it has inherited the affinity of the shard's loop.
-    const bool is_vms_own = name == kFaultThread || name == kSwapDiskThread;
-    const cpu_set_t& cores = confines && !is_vms_own ? few : allowed;
+    const bool is_free =
+        name == kFaultThread || name == kSwapDiskThread || name.ends_with(ThreadPool::kBurstSuffix);
+    const cpu_set_t& cores = confines && !is_free ? few : allowed;
     if (id != ::getpid()) ::sched_setaffinity(id, sizeof cores, &cores);
   }
 }

@@ -5,8 +5,9 @@
 //
 // They get every core again as soon as the daemon has much to do, or those few cores are busy. They
 // are not confined on a small machine, nor without a memory guest. Fault threads and the threads
-// of swap disks always keep every core. The daemon's cores are those of its main thread, whose
-// affinity is never changed. That thread owns this, and makes every call.
+// of swap disks always keep every core. So do the workers that only a burst reaches, since a storm
+// would otherwise queue for those few cores until it has been noticed. The daemon's cores are those
+// of its main thread, whose affinity is never changed. That thread owns this, and makes every call.
 #pragma once
 
 #include <sched.h>

@@ -96,6 +96,12 @@ TEST_F(HousekeepingCoresTest, ASwapDisksThreadKeepsEveryCore) {
   EXPECT_EQ(disk.cores(), all_);
 }
 
+TEST_F(HousekeepingCoresTest, AWorkerForBurstsKeepsEveryCore) {
+  SleepingThread later("worker+");
+  tick();
+  EXPECT_EQ(later.cores(), all_);
+}
+
 TEST_F(HousekeepingCoresTest, AFaultThreadThatIsSeenBeforeItHasItsNameIsFreed) {
   SleepingThread late("tierswap");
   tick();

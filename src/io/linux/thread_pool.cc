@@ -18,7 +18,7 @@ ThreadPool::ThreadPool(LinuxLoop& loop, size_t threads, bool grows, const char* 
 Result<> ThreadPool::grow_to(size_t threads) {
   for (; live_threads_ < threads; ++live_threads_) {
     const auto ended = std::ranges::find(workers_, true, &Worker::has_ended);
-    Worker& worker = ended != workers_.end() ? *ended : workers_.emplace_back();
+    Worker& worker = ended != workers_.end() ? *ended : workers_.emplace_back(workers_.size());
     try {
       worker.thread = std::jthread([this, &worker] { serve(worker); });
     } catch (const std::system_error& error) {
@@ -42,6 +42,8 @@ void ThreadPool::run(Job job) {
   enqueue(std::move(job));
 }
 
+void ThreadPool::run_ahead(Job job) { enqueue(std::move(job), /*is_ahead=*/true); }
+
 void ThreadPool::run_detached(Callback work) {
   enqueue([work = std::move(work)]() mutable -> Callback {
     work();
@@ -49,13 +51,13 @@ void ThreadPool::run_detached(Callback work) {
   });
 }
 
-void ThreadPool::enqueue(Job job) {
+void ThreadPool::enqueue(Job job, bool is_ahead) {
   std::condition_variable* sleeper = nullptr;
   {
     const std::scoped_lock lock(mutex_);
-    jobs_.push_back(std::move(job));
+    jobs_.insert(is_ahead ? jobs_.begin() + jobs_ahead_++ : jobs_.end(), std::move(job));
     if (jobs_.size() > spinning_ && !sleeping_.empty()) {
-      sleeper = sleeping_.back();
+      sleeper = &sleeping_.back()->woken;
       sleeping_.pop_back();
     } else if (std::exchange(may_watch_, false)) {
       loop_.post_from_any_thread([this] { watch(std::nullopt); });
@@ -76,7 +78,9 @@ void ThreadPool::watch(std::optional<uint64_t> begun_before) {
 }
 
 void ThreadPool::serve(Worker& worker) {
-  ::pthread_setname_np(::pthread_self(), name_);
+  std::string name = name_;
+  if (grows_ && worker.rank >= tuning::kEverydayWorkers) name += kBurstSuffix;
+  ::pthread_setname_np(::pthread_self(), name.c_str());
   while (Job job = next_job(worker)) {
     Callback completion = job();
     last_finished_ = loop_.now();
@@ -101,13 +105,15 @@ ThreadPool::Job ThreadPool::next_job(Worker& worker) {
       worker.has_ended = true;
       return nullptr;
     }
-    sleeping_.push_back(&worker.woken);
+    sleeping_.insert(
+        std::ranges::upper_bound(sleeping_, worker.rank, std::greater(), &Worker::rank), &worker);
     worker.woken.wait(lock);
-    std::erase(sleeping_, &worker.woken);
+    std::erase(sleeping_, &worker);
   }
   if (closing_) return nullptr;
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
+  if (jobs_ahead_ > 0) --jobs_ahead_;
   --queued_;
   ++begun_;
   return job;

@@ -1,5 +1,6 @@
 // Threads that make blocking calls or do slow work for one event loop, which owns the pool. Jobs
-// start in the order given. The destructor waits for the jobs that have begun, and drops the rest.
+// start in the order given, but for those that run ahead. The destructor waits for the jobs that
+// have begun, and drops the rest.
 #pragma once
 
 #include <atomic>
@@ -25,14 +26,20 @@ class ThreadPool {
   // If it `grows`, the loop starts more for the jobs that wait, while all are stuck or there is
   // none. That loop must run nothing once the pool has been destroyed. Any other pool throws if it
   // gets no thread. `top` and `perf` show the threads by `name`.
+  //
+  // A job goes to the first thread that is free, so the later ones work only in bursts. Their names
+  // end in this.
+  static constexpr std::string_view kBurstSuffix = "+";
   ThreadPool(LinuxLoop& loop, size_t threads, bool grows = false, const char* name = "blocking");
   ~ThreadPool();
 
   void run(Job job);                 // Only the loop may call it.
+  void run_ahead(Job job);           // Likewise, for a short job that many others wait for.
   void run_detached(Callback work);  // Any thread may call it. The loop is not told of its end.
 
  private:
   struct Worker {
+    size_t rank = 0;  // Its place in the list.
     std::condition_variable woken;
     bool has_ended = true;  // Or has not started.
     std::jthread thread;
@@ -40,7 +47,7 @@ class ThreadPool {
 
   Result<> grow_to(size_t threads);  // With the lock held.
   void watch(std::optional<uint64_t> begun_before);
-  void enqueue(Job job);
+  void enqueue(Job job, bool is_ahead = false);
   void serve(Worker& worker);
   Job next_job(Worker& worker);
 
@@ -53,8 +60,9 @@ class ThreadPool {
 
   std::mutex mutex_;
   std::deque<Job> jobs_;
-  // The thread that went to sleep last is woken first, because its caches are the warmest.
-  std::vector<std::condition_variable*> sleeping_;
+  int64_t jobs_ahead_ = 0;  // The first ones.
+  // The last is woken first. It has the lowest rank, so that few threads work, with warm caches.
+  std::vector<Worker*> sleeping_;
   size_t spinning_ = 0;
   size_t usual_threads_;
   size_t live_threads_ = 0;

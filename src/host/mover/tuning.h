@@ -93,6 +93,12 @@ constexpr uint64_t kMinBlocksToTrim = 4;
 // The extents that pages are being demoted from are held in memory. More would overlap more
 // uploads.
 constexpr uint64_t kMaxDemotionBytes = 128 * kMiB;
+// Each byte that guests write lets this many be demoted, so a storm makes up a lack of room at half
+// its own rate. Unused allowance accumulates up to the second value, which is what a storm needs
+// under way at its start. The third, in extents, may be under way without any.
+constexpr double kDemotedPerWrittenByte = 1.5;
+constexpr uint64_t kMaxDemotionAllowanceBytes = 16 * kMiB;
+constexpr uint64_t kUnpacedDemotionBytes = 4 * kMiB;
 // Before the next attempt, while the pool takes no uploads.
 constexpr Duration kDemoterRetryDelay = 20ms;
 // A demotion is given up once attempts to store its catalog have failed for this long. That is time

@@ -18,6 +18,10 @@ That process reads each answer, and fails the migration after any loss.
 
 `RestartedTarget.test_a_loss_is_not_forgotten` failed before the fix.
 
+## A check that stands still
+
+A second tester (a model) suspected that the loss is still forgotten if that process is stopped meanwhile, and it was. The daemon now looks at its disk each second for as long as a guest is on its way, and writes a loss into the guards, as a recovery does. `test_nor_if_the_check_stands_still_meanwhile` fails without that. It costs a second look at the disk each second of a migration.
+
 ## Cost
 
 A drive that reads as blank for a moment now fails a migration, and its guest stays on the source.

@@ -1,9 +1,12 @@
 """What a migration's target finds out about its disk is true, and outlasts its daemon."""
 
+import contextlib
 import os
+import signal
 import time
 import unittest
 from collections.abc import Callable
+from pathlib import Path
 
 from tests.harness.bare_guests import MIB, RESUMING, BareGuest, BareGuestTest, in_background
 from tests.harness.idle_qemu import QEMU
@@ -60,6 +63,9 @@ class RestartedTarget(BareGuestTest):
             wait_until(lambda: self.relay.forward(MIB) or self.relay.forwarded >= 12 * MIB, "half of the RAM to arrive")
         except (AssertionError, ConnectionError):
             self.assertIn("so the guest cannot run here", self.target.failure())  # It may end as soon as it hears of the loss.
+        self.await_mended_journal()
+
+    def await_mended_journal(self) -> None:
         wait_until(lambda: "writing it anew" in self.cluster.node("host/0").log.read_text(), "the journal to be mended")
         self.cluster.add_vm("later", size="1MiB")  # Its commit follows those of the mending.
 
@@ -74,6 +80,30 @@ class RestartedTarget(BareGuestTest):
         def lose_and_restart() -> None:
             self.blank_disk()
             self.restart_host()
+
+        self.expect_pages_or_failure(lose_and_restart)
+
+    def watcher(self) -> int:
+        """The process that checks the arrival has the guard open, and a session of its own."""
+        guard = self.cluster.vm("web")["memory_socket"] + ".qcow2"
+        for link in Path("/proc").glob("[0-9]*/fd/*"):
+            with contextlib.suppress(OSError):
+                if os.readlink(link) == guard and os.getsid(pid := int(link.parts[2])) != os.getsid(0):
+                    return pid
+        raise AssertionError("nothing checks the arrival")
+
+    def test_nor_if_the_check_stands_still_meanwhile(self) -> None:
+        def lose_and_restart() -> None:
+            os.kill(watcher := self.watcher(), signal.SIGSTOP)
+            try:
+                self.overwrite(0, bytes(self.nvm.stat().st_size))
+                self.cluster.add_vm("sooner", size="1MiB")
+                self.await_mended_journal()
+                self.cluster.kill("host/0")
+                self.cluster.restart("host/0")
+                self.cluster.served_vms()
+            finally:
+                os.kill(watcher, signal.SIGCONT)
 
         self.expect_pages_or_failure(lose_and_restart)
 

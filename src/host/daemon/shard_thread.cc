@@ -138,6 +138,20 @@ Task<> ShardThread::serve(OwnerId owner) {
     is_serving_ = true;
     serving_.set();
   });
+  co_await watch_arrivals(owner);
+}
+
+// The process that checks an arrival may stand still for any time, and the next daemon would not
+// know of a loss that this one could have found. So this one looks too, and says it in the guards.
+Task<> ShardThread::watch_arrivals(OwnerId owner) {
+  for (;;) {
+    co_await loop_.sleep(tuning::kArrivalDiskCheckInterval);
+    if (!sockets_.has_arrivals()) {
+      co_await arrival_has_asked_.wait();
+    } else if (failed_with(co_await shard_->check_disk(), Code::lost)) {
+      std::ignore = sockets_.turn_away_arrivals(owner);
+    }
+  }
 }
 
 Future<> ShardThread::next_turn() {
@@ -240,7 +254,10 @@ Task<Result<>> ShardThread::confirm_removals_on_shard() {
 
 Future<Result<>> ShardThread::check_disk() { return post_to_shard(check_disk_on_shard()); }
 
-Task<Result<>> ShardThread::check_disk_on_shard() { co_return co_await shard_->check_disk(); }
+Task<Result<>> ShardThread::check_disk_on_shard() {
+  arrival_has_asked_.notify();
+  co_return co_await shard_->check_disk();
+}
 
 Future<Result<>> ShardThread::set_vm(pb::VmLimits limits) {
   return post_to_shard(set_vm_on_shard(std::move(limits)));

@@ -50,6 +50,7 @@ class ShardThread {
   Result<> run_to_end(Task<Result<>> task);
   void run(ShardOptions options);
   Task<> serve(OwnerId owner);
+  Task<> watch_arrivals(OwnerId owner);
   void ask_for_status();
   pb::ShardStatus status_on_shard();
   Task<Result<>> override_start_on_shard(pb::StartOverride order);
@@ -83,6 +84,7 @@ class ShardThread {
   std::shared_ptr<StoredIndex> preloaded_;
   std::optional<Shard> shard_;
   std::optional<DiskProbe> disk_probe_;
+  Signal arrival_has_asked_{loop_};
   Scope jobs_;
 
   std::thread thread_;

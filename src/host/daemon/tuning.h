@@ -116,6 +116,9 @@ constexpr Duration kTicketLifetime = 120s;
 // node on the same machine.
 constexpr int kHostNice = -10;
 
+// How often a host looks at its disk while a guest is on its way there. Well below kDiskWatchTime.
+constexpr Duration kArrivalDiskCheckInterval = 1s;
+
 // Advice leaves out a host that has not told its load within this time.
 constexpr Duration kLoadPollTimeout = 5s;
 

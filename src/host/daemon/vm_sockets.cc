@@ -318,6 +318,15 @@ void VmSockets::remove_stale_files(OwnerId owner) const {
 
 // A VM that does not come back, or cannot be opened, is marked only here. A disk's export repeats a
 // mark that fails here, and stays closed if it fails again.
+// Looking takes the lock for a moment, which would fail a launcher that has yet to take it.
+bool VmSockets::has_arrivals() const {
+  return std::ranges::any_of(vms_, [this](const auto& entry) {
+    const auto& [vm, opened] = entry;
+    return (user_of(vm) || is_cut_off(vm)) && (attach::is_marked_arriving(opened.paths.nbd()) ||
+                                               attach::is_marked_arriving(opened.paths.memory()));
+  });
+}
+
 Result<> VmSockets::turn_away_arrivals(OwnerId owner) const {
   const auto files = list_folder(config_.socket_folder());
   if (!files) return fail(Code::io, files.error().message);

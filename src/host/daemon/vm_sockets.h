@@ -59,7 +59,8 @@ class VmSockets {
   Task<> close_without_blocking(std::string vm);
   // Removes what VMs that are no longer open have left behind. Call it once all are open.
   void remove_stale_files(OwnerId owner) const;
-  // Fails the migration of each guest that is on its way here. Call it before a recovery.
+  bool has_arrivals() const;  // Whether a guest is on its way into a VM that it uses already.
+  // Fails the migration of each guest that is on its way here. Call it once pages are lost.
   Result<> turn_away_arrivals(OwnerId owner) const;
 
   // Fails if the VM is not open, or with the reason why its sockets could not be made.

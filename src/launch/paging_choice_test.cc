@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
+#include "io/linux/scratch_folder.h"
+
 namespace tierswap::launch {
 namespace {
 
@@ -113,6 +117,13 @@ TEST(PagingChoice, WhatOnlyStockQemuCanStartIsLeftToIt) {
         Words{"-global", "driver=migration,property=mode,value=cpr-transfer"}}) {
     EXPECT_EQ(on_amd(of_proxmox(options)), "unpaged") << options.back();
   }
+}
+
+TEST(PagingChoice, AlsoIfAFileSetsTheModeOfMigration) {
+  const ScratchFolder folder;
+  std::ofstream(folder / "config")
+      << "[global]\n driver = \"migration\"\n property = \"mode\"\n value = \"cpr-transfer\"\n";
+  EXPECT_EQ(on_amd(of_proxmox({"-readconfig", folder / "config"})), "unpaged");
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ Each argument is a scenario, by its name in workloads/ or as a file, and its opt
     drive    how busy its drive was, in percent, and the MB/s that it wrote and read
     pool     the MB/s that a pool node's drive wrote
     rested   with --rest, the MB/s that the bare disk took just before the storm
+    steal    the processor seconds that a hypervisor withheld during the whole run. Tens of them can spoil it
 
 With --detail, a storm gets a second line:
 
@@ -30,6 +31,7 @@ With --detail, a storm gets a second line:
 
 import argparse
 import json
+import os
 import shlex
 import subprocess
 import sys
@@ -93,13 +95,20 @@ def detail(figures: Figures) -> str:
     return f"{text} cores {host_cores:.1f}+{used['pool_cores']:.1f} full {100 * figures['local_fullness']['start']:.0f}"
 
 
+def stolen_seconds() -> float:
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def play(run: str, result: Path, in_detail: bool) -> bool:
     scenario, *options = shlex.split(run)
     file = scenario if scenario.endswith(".toml") else ROOT / "workloads" / f"{scenario}.toml"
+    stolen_before = stolen_seconds()
     done = subprocess.run([TIERSWAP, "bench", file, *options, "--json", result], capture_output=True, text=True)
     if result.exists():
         figures = json.loads(result.read_text())
-        line = row(figures) + (f"\n  {detail(figures)}" if in_detail and figures["storm"] else "")
+        line = f"{row(figures)} steal {stolen_seconds() - stolen_before:.0f}"
+        if in_detail and figures["storm"]:
+            line += f"\n  {detail(figures)}"
     else:
         line = f"FAILED: {done.stderr.strip()[-200:]}"
     print(f"{Path(scenario).stem}: {line}", flush=True)

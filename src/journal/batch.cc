@@ -67,11 +67,4 @@ void Batch::close_data() {
   }
 }
 
-uint32_t edge_checksum(const pb::Commit::Data& data, ByteView sectors) {
-  const size_t before = data.offset() % kSectorSize;
-  if (sectors.size() == data.length()) return 0;
-  const ByteView after = sectors.substr(before + data.length() + data.free_bytes());
-  return static_cast<uint32_t>(checksum(after, checksum(sectors.substr(0, before))));
-}
-
 }  // namespace tierswap

@@ -8,6 +8,7 @@
 #include "format/journal.pb.h"
 #include "io/nvm.h"
 #include "journal/extents.h"
+#include "journal/gap_writes.h"
 #include "journal/whole_blocks.h"
 
 namespace tierswap {
@@ -19,20 +20,23 @@ struct SectorEdges {
   ByteView after;   // Up to the end of the last sector. Any bytes in between become zeros.
 };
 
-// `sectors` are the whole ones that the data lies in.
-uint32_t edge_checksum(const pb::Commit::Data& data, ByteView sectors);
-
 class Batch {
  public:
   void write(uint64_t offset, ByteView data, SectorEdges edges = {});
   void write_summed(NvmWrite sectors, uint64_t sum);
   // Completes the pieces that are not full, and lists them in the commit too.
   void close_data();
+  // The same for the writes into gaps, which then are in `writes` too. Any thread may call it.
+  void lay_out_gap_writes(BlockBuffer& buffer) {
+    padding_bytes = lay_out(gap_writes, buffer, commit, writes);
+  }
 
   pb::Commit commit;
   uint64_t change_bytes = 0;
+  uint64_t padding_bytes = 0;  // Sectors of `writes` that only complete a block.
   bool is_sealed_at_once = false;
   std::vector<NvmWrite> writes;
+  std::vector<GapWrite> gap_writes;
   std::vector<Surroundings> surroundings;
   std::vector<ExtentId> released;
   std::vector<Promise<>> waiters;

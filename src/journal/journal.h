@@ -131,9 +131,10 @@ class Journal {
   // milliseconds.
   void append(ByteView change);
   void write(uint64_t offset, ByteView data, SectorEdges edges = {});
+  void write(GapWrite into_gap);
   // Takes whole sectors without copying them. `sum` is their checksum().
   void write_summed(NvmWrite sectors, uint64_t sum);
-  // Whoever writes to a block that has live bytes beside the data must hand those in as well.
+  // Whoever writes sectors of a block that has live bytes in others must hand those in as well.
   void surround(Surroundings known) { next_.surroundings.push_back(std::move(known)); }
   // The next commit is sealed before it is applied, since no other node may hear of it.
   void seal_at_once() { next_.is_sealed_at_once = true; }
@@ -173,7 +174,7 @@ class Journal {
   uint32_t free_extents() const;  // Those that allocate() would give.
   uint32_t data_extents() const;  // All but the log's and its reserve.
   uint64_t log_bytes() const { return log_.extent_count() * extent_bytes(); }
-  uint64_t written_bytes() const { return written_bytes_; }
+  uint64_t written_bytes() const { return written_bytes_; }  // In sectors, not whole blocks.
 
  private:
   // The last two commits that have been read, and are not applied yet.
@@ -209,6 +210,7 @@ class Journal {
   Task<> await_work();
   Task<> await_more_waiters();
   bool needs_extents_back() const;
+  Task<> lay_out_gap_writes(Batch& batch);
   Task<> commit(Batch batch);
   Task<> persist_seal(uint64_t commits);
   Task<> persist(std::vector<NvmWrite> writes, std::vector<Surroundings> surroundings = {});
@@ -253,6 +255,7 @@ class Journal {
   CommitCounter unchanged_since_;
   std::optional<uint32_t> incarnation_;
   Batch next_;
+  BlockBuffer gap_blocks_;  // It is kept while one commit follows another.
   Callback append_pending_;
   bool has_work_ = false;
   uint64_t commits_begun_ = 0;

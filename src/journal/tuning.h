@@ -27,6 +27,9 @@ constexpr uint32_t kLowSpaceExtentDivisor = 16;
 // A commit's data is buffered in pieces of this size. With a string's terminator, that is just
 // within what the allocator caches for each thread.
 constexpr uint64_t kCommitDataPieceBytes = 32 * kKiB - kSectorSize;
+// A commit with more writes into gaps than this has a worker lay them out. These take the loop
+// about as long as waking the worker would.
+constexpr size_t kMaxGapWritesOnLoop = 16;
 // A commit counts as full at 1/256 of the disk, and at this size on large disks. The log reserves
 // space for one full commit.
 constexpr uint64_t kMaxFullCommitBytes = 8 * kMiB;

@@ -129,7 +129,7 @@ Task<> KeptPages::evacuate(ExtentId extent, const std::vector<PageRef>& pages) {
     const auto [version, place] = vm.table.get(page);
     const ByteView record = ByteView(image).substr(place.offset(), place.length());
     if (vm.cipher.open(page, version, record))
-      local_.append(LocalLog::Writer::cleaner, vm, page, version, record);
+      local_.append(LocalLog::Writer::cleaner, vm, page, version, Bytes(record));
   }
   co_await index_writer_.durable();
   co_await index_writer_.durable();  // An emptied extent becomes free one commit later.

@@ -2,70 +2,57 @@
 
 #include <algorithm>
 
+#include "format/record.h"
+#include "host/swap/sealed_page.h"
+
 namespace tierswap {
 
-SectorEdges Gap::edges_for(uint32_t length) const {
-  const bool reaches_last_sector = round_up(begin + length, kSectorSize) >= end;
-  return {before, reaches_last_sector ? ByteView(after) : ByteView()};
-}
-
-void Gap::fill(ByteView record) {
-  if (first_block)
-    record.copy(&(*first_block)[begin % kBlockSize], kBlockSize - begin % kBlockSize);
-  begin += record.size();
-  if (const uint32_t in_block = begin % kBlockSize; in_block == 0) {
-    first_block = nullptr;
-  } else if (in_block <= record.size()) {
-    if (block_of(begin) == block_of(end)) {
-      first_block = last_block;
-    } else {
-      if (first_block.use_count() != 1) first_block = std::make_shared<Bytes>();
-      first_block->assign(kBlockSize, '\0');
-    }
-    record.copy(first_block->data(), in_block, record.size() - in_block);
-  }
-  const uint32_t in_sector = begin % kSectorSize;
-  if (record.size() < in_sector) {
-    before += record;
-  } else {
-    before = record.substr(record.size() - in_sector);
-  }
-}
-
-std::vector<Gap> gaps_between(ExtentId extent, ByteView image, std::vector<Occupied> occupied) {
+std::vector<Gap> gaps_between(ExtentId extent, uint32_t extent_bytes,
+                              std::vector<Occupied> occupied) {
   std::ranges::sort(occupied, {}, &Occupied::offset);
-  occupied.push_back({static_cast<uint32_t>(image.size()), 0});
+  occupied.push_back({extent_bytes, 0});
   std::vector<Gap> gaps;
-  std::map<uint64_t, std::shared_ptr<Bytes>> blocks;
-  const auto block_around = [&](uint32_t offset) -> std::shared_ptr<Bytes> {
-    if (offset % kBlockSize == 0) return nullptr;
-    std::shared_ptr<Bytes>& block = blocks[block_of(offset)];
-    if (!block) block = std::make_shared<Bytes>(image.substr(block_of(offset), kBlockSize));
-    return block;
-  };
   uint32_t begin = 0;
   for (const auto [end, length] : occupied) {
     if (begin < end) {
-      const uint32_t sectors_end = round_up(end, kSectorSize);
-      gaps.push_back(
-          {.extent = extent,
-           .begin = begin,
-           .end = end,
-           .before = Bytes(image.substr(begin - begin % kSectorSize, begin % kSectorSize)),
-           .after = Bytes(image.substr(end, sectors_end - end)),
-           .first_block = block_around(begin),
-           .last_block = block_around(end)});
-      begin = sectors_end;
+      gaps.push_back({.extent = extent, .begin = begin, .end = end});
+      begin = round_up(end, kSectorSize);
     }
     begin = std::max(begin, end + length);
   }
   return gaps;
 }
 
+void copy_edges(std::span<Gap> gaps, ByteView image) {
+  std::shared_ptr<Block> latest;
+  uint64_t latest_offset = 0;
+  const auto block_around = [&](uint32_t offset) -> std::shared_ptr<Block> {
+    if (offset % kBlockSize == 0) return nullptr;
+    if (!latest || latest_offset != block_of(offset)) {
+      latest = std::make_shared_for_overwrite<Block>();
+      latest_offset = block_of(offset);
+      image.copy(latest->data(), kBlockSize, latest_offset);
+    }
+    return latest;
+  };
+  for (Gap& gap : gaps)
+    gap.edges =
+        std::make_shared<GapEdges>(GapEdges{block_around(gap.begin), block_around(gap.end)});
+}
+
+void FreeGaps::add(Gap gap) {
+  const uint32_t size = gap.size();
+  const bool fits_batch = size >= JoinedRecords::kMinBytes;
+  bytes_ += size;
+  by_size_.emplace(
+      Key{fits_batch ? size : std::min(size, kMaxRecordBytes), gap.open_sequence, gap.begin},
+      std::move(gap));
+}
+
 std::optional<Gap> FreeGaps::take(uint32_t length) {
-  const auto best = by_size_.lower_bound(length);
+  const auto best = by_size_.lower_bound({length});
   if (best == by_size_.end()) return {};
-  bytes_ -= best->first;
+  bytes_ -= best->second.size();
   return std::move(by_size_.extract(best).mapped());
 }
 
@@ -81,7 +68,7 @@ std::vector<Gap> FreeGaps::take_all_of(ExtentId extent) {
 
 uint64_t FreeGaps::room_for(uint32_t length, uint64_t enough) const {
   uint64_t room = 0;
-  for (auto at = by_size_.lower_bound(length); at != by_size_.end() && room < enough; ++at) {
+  for (auto at = by_size_.lower_bound({length}); at != by_size_.end() && room < enough; ++at) {
     room += usable_bytes(at->second, length);
   }
   return room;

@@ -1,37 +1,24 @@
 // The runs of free bytes in the open extents of local NVM, between records that stay where they
 // are. The local tier owns it, and only the shard's loop may use it.
 //
-// A gap starts and ends at any byte, so it keeps the neighbouring bytes of its first and last
-// sector, to write them again. Invariant: no two gaps share a sector. Otherwise filling one would
-// put back the old bytes of the other.
-//
-// It also keeps its first and its last block whole, since the journal writes nothing smaller: see
-// journal/whole_blocks.h. Gaps that meet in a block share one copy of it.
+// A gap starts and ends at any byte, so it keeps the blocks at its edges, to write them again.
+// Invariant: no two gaps share a sector. See journal/gap_writes.h for both.
 #pragma once
 
 #include <map>
 
-#include "journal/batch.h"
+#include "journal/gap_writes.h"
 
 namespace tierswap {
 
 struct Gap {
   uint32_t size() const { return end - begin; }
-  // For a record of this length at the gap's start.
-  SectorEdges edges_for(uint32_t length) const;
-  // Moves the start past a record that has been written there.
-  void fill(ByteView record);
 
   ExtentId extent{};
   uint32_t begin = 0;
   uint32_t end = 0;
-  Bytes before;
-  Bytes after;
-  // The blocks that `begin` and `end` lie within. There is none at a block's boundary.
-  std::shared_ptr<Bytes> first_block;
-  std::shared_ptr<Bytes> last_block;
-  // The commit that has written all of the first block up to `begin`, if one has.
-  std::optional<uint64_t> first_block_commit;
+  std::shared_ptr<GapEdges> edges;
+  uint64_t open_sequence = 0;  // Of its extent.
 };
 
 // Bytes of an extent that must stay as they are.
@@ -40,8 +27,11 @@ struct Occupied {
   uint32_t length = 0;
 };
 
-// The gaps that the occupied bytes leave in an extent, whose present contents are `image`.
-std::vector<Gap> gaps_between(ExtentId extent, ByteView image, std::vector<Occupied> occupied);
+// The gaps that the occupied bytes leave in an extent, in order and without their edges.
+std::vector<Gap> gaps_between(ExtentId extent, uint32_t extent_bytes,
+                              std::vector<Occupied> occupied);
+// Gives those gaps their edges, from the extent's present contents. Any thread may call it.
+void copy_edges(std::span<Gap> gaps, ByteView image);
 
 // How many bytes of the gap can be filled with records of this length.
 inline uint32_t usable_bytes(const Gap& gap, uint32_t length) {
@@ -50,21 +40,30 @@ inline uint32_t usable_bytes(const Gap& gap, uint32_t length) {
 
 class FreeGaps {
  public:
-  void add(Gap gap) {
-    bytes_ += gap.size();
-    by_size_.emplace(gap.size(), std::move(gap));
-  }
-  // Removes the smallest gap that the record fits, which keeps large gaps for large records.
+  void add(Gap gap);
+  // Removes the smallest gap that the record fits, which keeps large gaps for large records. But
+  // among those that any record fits and no batch does, it is the first of the oldest extent.
+  // Neighbours are then filled by one commit, and the blocks that they share are written once.
   std::optional<Gap> take(uint32_t length);
   std::vector<Gap> take_all_of(ExtentId extent);
 
   uint64_t bytes() const { return bytes_; }
-  bool fits(uint32_t length) const { return by_size_.lower_bound(length) != by_size_.end(); }
+  bool fits(uint32_t length) const {
+    return !by_size_.empty() && by_size_.rbegin()->first.size >= length;
+  }
   // The room for records of this length. It stops counting at `enough`.
   uint64_t room_for(uint32_t length, uint64_t enough) const;
 
  private:
-  std::multimap<uint32_t, Gap> by_size_;
+  struct Key {
+    uint32_t size = 0;  // At least.
+    uint64_t open_sequence = 0;
+    uint32_t begin = 0;
+
+    auto operator<=>(const Key&) const = default;
+  };
+
+  std::map<Key, Gap> by_size_;
   uint64_t bytes_ = 0;
 };
 

@@ -172,7 +172,7 @@ Task<uint64_t> PageWriter::take_back(std::span<const MovedRecord> records) {
                                 [&](VmState& vm, const MovedRecord& record) {
                                   if (!local_.has_waiting_writers() &&
                                       local_.append(LocalLog::Writer::guest, vm, record.ref.page,
-                                                    record.from.version, record.bytes))
+                                                    record.from.version, Bytes(record.bytes)))
                                     written += record.bytes.size();
                                 });
   co_return written;

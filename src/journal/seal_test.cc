@@ -117,7 +117,9 @@ TEST_F(Seal, IsNotNeededToOutlastATornCommitInTheSameSector) {
   constexpr uint64_t kLength = 100;
   commit_data(kLength);
   sim::Image torn = disk.durable();
-  journal->write(data + kLength, Bytes(kLength, 'e'), {.before = Bytes(kLength, 'd')});
+  const auto edges = std::make_shared<GapEdges>(std::make_shared<Block>());
+  std::fill_n(edges->first->begin(), kLength, 'd');
+  journal->write({data + kLength, Bytes(kLength, 'e'), data + kBlockSize, edges});
   commit();
   torn.write(data, disk.durable().read(data, kSectorSize));
   computer.lose_power();

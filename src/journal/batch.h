@@ -1,9 +1,9 @@
 // The changes, data and waiters of one commit. Its data is kept in pieces of a bounded size, each
 // checksummed as it fills, so that nothing is copied twice, and closing a long batch takes no
-// longer than a short one.
+// longer than a short one. Writes into gaps are the exception: see gap_writes.h.
 #pragma once
 
-#include <unordered_map>
+#include <map>
 
 #include "format/journal.pb.h"
 #include "io/nvm.h"
@@ -13,16 +13,9 @@
 
 namespace tierswap {
 
-// A disk takes whole sectors. These are the bytes that a write shares its first and its last sector
-// with. They are written again as they are, so whichever sectors a power loss keeps, they survive.
-struct SectorEdges {
-  ByteView before;  // From the start of the first sector.
-  ByteView after;   // Up to the end of the last sector. Any bytes in between become zeros.
-};
-
 class Batch {
  public:
-  void write(uint64_t offset, ByteView data, SectorEdges edges = {});
+  void write(uint64_t offset, ByteView data);  // It starts a sector, or continues a write.
   void write_summed(NvmWrite sectors, uint64_t sum);
   // Completes the pieces that are not full, and lists them in the commit too.
   void close_data();
@@ -42,18 +35,10 @@ class Batch {
   std::vector<Promise<>> waiters;
 
  private:
-  // One for each of `writes`.
-  struct Piece {
-    uint32_t before_bytes = 0;
-    Bytes after;
-    bool is_listed = false;
-  };
-
-  size_t piece_at(uint64_t offset, ByteView before);
+  size_t piece_at(uint64_t offset);
   void list(size_t piece);
 
-  std::vector<Piece> pieces_;
-  std::unordered_map<uint64_t, size_t> open_pieces_;  // By the offset at which each ends.
+  std::map<uint64_t, size_t> open_pieces_;  // By the offset at which each ends.
 };
 
 }  // namespace tierswap

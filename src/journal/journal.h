@@ -130,7 +130,7 @@ class Journal {
   // These join the next commit, which starts when someone waits for it, or else in a few
   // milliseconds.
   void append(ByteView change);
-  void write(uint64_t offset, ByteView data, SectorEdges edges = {});
+  void write(uint64_t offset, ByteView data);  // From the start of a sector.
   void write(GapWrite into_gap);
   // Takes whole sectors without copying them. `sum` is their checksum().
   void write_summed(NvmWrite sectors, uint64_t sum);

@@ -7,8 +7,9 @@ namespace tierswap::tuning {
 
 // ---- The cleaner ----
 
-// The extents that are being swept are held in memory. More would overlap more reads and commits.
-constexpr uint32_t kMaxCleaningBytes = 32 * kMiB;
+// The extents that are being swept are held in memory. Kestrel's storm in gaps needs 400 of 2 MiB a
+// second, each for 60 ms.
+constexpr uint32_t kMaxCleaningBytes = 64 * kMiB;
 // The extent to sweep is the best of this many random ones.
 constexpr size_t kCleanerCandidates = 64;
 // A sweep reads the whole extent, so it must gain at least this part of it. While swap-outs wait,

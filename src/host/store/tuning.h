@@ -14,6 +14,10 @@ constexpr uint32_t kCleanerReserveExtents = 2;
 // absorb a longer burst of swap-outs, but each open gap takes up to 9 KiB of memory.
 constexpr uint64_t kHeadroomDivisor = 64;
 constexpr uint64_t kMaxHeadroomBytes = 16 * kMiB;
+// In a storm it keeps the records of this time ready, up to a higher maximum. It begins to sweep
+// once half of that is left, and a sweep that drops copies takes 60 ms beside a storm's commits.
+constexpr Duration kStormHeadroomTime = 250ms;
+constexpr uint64_t kMaxStormHeadroomBytes = 64 * kMiB;
 // This part of the headroom must fit records of the largest size.
 constexpr uint64_t kLargeRecordHeadroomDivisor = 8;
 // The movers look again each time that this part of the headroom has been written.

@@ -42,8 +42,6 @@ void ThreadPool::run(Job job) {
   enqueue(std::move(job));
 }
 
-void ThreadPool::run_ahead(Job job) { enqueue(std::move(job), /*is_ahead=*/true); }
-
 void ThreadPool::run_detached(Callback work) {
   enqueue([work = std::move(work)]() mutable -> Callback {
     work();
@@ -51,11 +49,11 @@ void ThreadPool::run_detached(Callback work) {
   });
 }
 
-void ThreadPool::enqueue(Job job, bool is_ahead) {
+void ThreadPool::enqueue(Job job) {
   std::condition_variable* sleeper = nullptr;
   {
     const std::scoped_lock lock(mutex_);
-    jobs_.insert(is_ahead ? jobs_.begin() + jobs_ahead_++ : jobs_.end(), std::move(job));
+    jobs_.push_back(std::move(job));
     if (jobs_.size() > spinning_ && !sleeping_.empty()) {
       sleeper = &sleeping_.back()->woken;
       sleeping_.pop_back();
@@ -113,7 +111,6 @@ ThreadPool::Job ThreadPool::next_job(Worker& worker) {
   if (closing_) return nullptr;
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
-  if (jobs_ahead_ > 0) --jobs_ahead_;
   --queued_;
   ++begun_;
   return job;

@@ -1,6 +1,5 @@
 // Threads that make blocking calls or do slow work for one event loop, which owns the pool. Jobs
-// start in the order given, but for those that run ahead. The destructor waits for the jobs that
-// have begun, and drops the rest.
+// start in the order given. The destructor waits for the jobs that have begun, and drops the rest.
 #pragma once
 
 #include <atomic>
@@ -34,7 +33,6 @@ class ThreadPool {
   ~ThreadPool();
 
   void run(Job job);                 // Only the loop may call it.
-  void run_ahead(Job job);           // Likewise, for a short job that many others wait for.
   void run_detached(Callback work);  // Any thread may call it. The loop is not told of its end.
 
  private:
@@ -47,7 +45,7 @@ class ThreadPool {
 
   Result<> grow_to(size_t threads);  // With the lock held.
   void watch(std::optional<uint64_t> begun_before);
-  void enqueue(Job job, bool is_ahead = false);
+  void enqueue(Job job);
   void serve(Worker& worker);
   Job next_job(Worker& worker);
 
@@ -60,7 +58,6 @@ class ThreadPool {
 
   std::mutex mutex_;
   std::deque<Job> jobs_;
-  int64_t jobs_ahead_ = 0;  // The first ones.
   // The last is woken first. It has the lowest rank, so that few threads work, with warm caches.
   std::vector<Worker*> sleeping_;
   size_t spinning_ = 0;

@@ -33,33 +33,5 @@ TEST(ThreadPoolTest, OnlyTheThreadsBeyondTheEverydayOnesAreNamedForBursts) {
   EXPECT_EQ(std::ranges::count(names, "pool+"), 2);
 }
 
-TEST(ThreadPoolTest, JobsThatRunAheadPassTheOthersInTheirOwnOrder) {
-  std::string order;
-  std::latch begun(1);
-  std::latch may_go_on(1);
-  std::latch ended(4);
-  LinuxLoop loop;
-  ThreadPool pool(loop, 1);
-  const auto job = [&](char name) {
-    return [&, name]() -> Callback {
-      order += name;
-      ended.count_down();
-      return nullptr;
-    };
-  };
-  pool.run_detached([&] {
-    begun.count_down();
-    may_go_on.wait();
-  });
-  begun.wait();
-  pool.run(job('c'));
-  pool.run_ahead(job('a'));
-  pool.run(job('d'));
-  pool.run_ahead(job('b'));
-  may_go_on.count_down();
-  ended.wait();
-  EXPECT_EQ(order, "abcd");
-}
-
 }  // namespace
 }  // namespace tierswap

@@ -6,6 +6,17 @@
 #include "host/store/tuning.h"
 
 namespace tierswap {
+namespace {
+
+// With fewer, a guest's next batch would not be ready when its turn comes.
+constexpr uint64_t kIntervalsToQueue = 4;
+
+}  // namespace
+
+uint64_t WritePacer::prompt_part(uint64_t room, uint64_t paced) {
+  const uint64_t held = std::min(room, paced);
+  return room - held + held / tuning::kPacingIntervalsPerRoom * kIntervalsToQueue;
+}
 
 // The writers of the last interval stand for those of the next.
 bool WritePacer::try_take(VmId vm, uint64_t bytes, uint64_t room) {

@@ -19,6 +19,10 @@ class WritePacer {
  public:
   explicit WritePacer(Loop& loop) : loop_(loop), has_room_(loop) {}
 
+  // How much of this room swap-outs can take without waiting long, if the last `paced` bytes
+  // are paced. Evictions beyond that would only queue here.
+  static uint64_t prompt_part(uint64_t room, uint64_t paced);
+
   // Counts the bytes against the VM's share, unless it has used that up.
   bool try_take(VmId vm, uint64_t bytes, uint64_t room);
   bool has_used_share(VmId vm) const;

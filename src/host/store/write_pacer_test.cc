@@ -34,6 +34,22 @@ TEST(WritePacer, SharesTheLastRoomOutOverSecondsAndLetsACalmVmPass) {
   EXPECT_FALSE(pacer.is_standing());
 }
 
+TEST(WritePacer, LetsThePromptPartOfAnyRoomThroughWithinAFewIntervals) {
+  constexpr uint64_t kPaced = tuning::kMaxPacedRoomBytes;
+  EXPECT_GT(WritePacer::prompt_part(3 * kPaced, kPaced), 2 * kPaced);
+  for (const uint64_t whole : {kPaced, kPaced / 4, kPaced / 16}) {
+    sim::World world(1);
+    WritePacer pacer(world.loop);
+    const Time began = world.now();
+    const uint64_t left = whole - WritePacer::prompt_part(whole, kPaced);
+    for (uint64_t room = whole; room > left; room -= kPageSize) {
+      while (!pacer.try_take(VmId{1}, kPageSize, room)) world.run(pacer.wait(VmId{1}));
+    }
+    EXPECT_GE(world.now() - began, tuning::kPacingInterval);
+    EXPECT_LE(world.now() - began, 5 * tuning::kPacingInterval);
+  }
+}
+
 TEST(WritePacer, ALongQueueIsServedInOrderAndNotWokenInVain) {
   sim::World world(1);
   WritePacer pacer(world.loop);

@@ -245,8 +245,11 @@ Task<bool> Ledger::record(Time deadline, uint64_t drop) {
 Task<bool> Ledger::record_in_pool(Time deadline) {
   const uint64_t head = update_head();
   want(&LedgerMarks::head, head);
-  while (witnessed_head_ < head && loop_.now() < deadline) co_await progress_.wait(deadline);
-  co_return witnessed_head_ >= head;
+  while (witnessed_head_ < head) {
+    if (loop_.now() >= deadline && !witnesses_.responds(Quorum::majority)) co_return false;
+    co_await progress_.wait_for(tuning::kRecordRetryDelay);
+  }
+  co_return true;
 }
 
 uint64_t Ledger::free_to_await(const VmState& vm, uint64_t pages) const {

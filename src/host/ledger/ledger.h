@@ -51,7 +51,8 @@ class Ledger {
   // Returns once every durable commit counts, and the drops up to that number. From then on no
   // daemon can start on an earlier copy of this disk, and none has done so before.
   Task<bool> record(Time deadline, uint64_t drop = 0);
-  // The same, but only the witnesses will do. Pool pages are destroyed only after this.
+  // The same, but only the witnesses will do. Pool pages are destroyed only after this. Beyond
+  // the deadline it waits for as long as a majority responds, however slowly.
   Task<bool> record_in_pool(Time deadline);
   // The same, but only etcd will do, and one failure ends it.
   Task<bool> record_in_registry();

@@ -115,7 +115,9 @@ Task<> Server::Thread::serve(uint64_t session_id, pb::Request request, SharedByt
   const bool reads_record =
       request.has_read_segment() && request.read_segment().length() <= kMaxRecordBytes;
   const std::shared_ptr<Bunch> bunch = reads_record ? join_bunch(session) : nullptr;
-  const bool are_too_many = ++caller.requests > tuning::kMaxRequestsPerCaller;
+  const bool are_too_many =
+      ++caller.requests > (request.has_read_segment() ? tuning::kMaxRequestsToAdmitARead
+                                                      : tuning::kMaxRequestsPerCaller);
   const bool are_too_large = (caller.request_bytes += bytes) > tuning::kMaxRequestBytesPerCaller;
   pb::Reply reply;
   if (are_too_many || are_too_large) {

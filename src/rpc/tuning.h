@@ -68,6 +68,9 @@ constexpr uint32_t kMaxLateDirectReplies = 3;
 constexpr size_t kMaxConnectionsPerCaller = 256;
 constexpr uint64_t kMaxRequestsPerCaller = 4096;
 constexpr uint64_t kMaxRequestBytesPerCaller = 4 * kMaxMessageBytes;
+// Reads that a caller has given up stay here until the drive gets to them. They must leave room for
+// its records, which its writes wait for.
+constexpr uint64_t kMaxRequestsToAdmitARead = kMaxRequestsPerCaller / 4 * 3;
 // A connection that was silent for a whole interval is closed. A live peer pings within it.
 constexpr Duration kIdleConnectionSweepInterval = 30s;
 // Reads of records that arrive together are answered together, in one packet. They count as such

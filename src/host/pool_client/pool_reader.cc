@@ -102,6 +102,11 @@ DirectPeer::Wait PoolReader::start_direct_read(PageLocation location) const {
                                   read_request(name, location.offset(), location.length()));
 }
 
+size_t PoolReader::Lane::queued(const Link& link) {
+  const auto found = places.find(link->id());
+  return unanswered[link->id()].size() + (found == places.end() ? 0 : found->second.waiting());
+}
+
 Duration PoolReader::Lane::backlog(const Link& link, Time now) {
   const std::multiset<Time>& asked = unanswered[link->id()];
   return asked.empty() ? 0s : now - *asked.begin();
@@ -124,7 +129,7 @@ std::vector<Link> PoolReader::likely_holders(Serial name, Lane& lane) const {
       if (link && link->reads.responsive()) holders.push_back(link);
     }
   }
-  const auto queued = [&](const Link& it) { return lane.unanswered[it->id()].size(); };
+  const auto queued = [&](const Link& it) { return lane.queued(it); };
   std::ranges::rotate(holders, std::ranges::min_element(holders, {}, queued));
   return holders;
 }
@@ -190,10 +195,12 @@ bool PoolReader::rests_after_denial(const Search& search, PoolNodeId node, Time 
 // A call that times out while the node answers others is still in its queue, and the next one joins
 // it there. If that counted as a failure, every holder's drive would come to read every page.
 Task<pb::Reply> PoolReader::await_turn(Lane& lane, Link link, pb::Request request) {
-  for (const Time first_asked = loop_.now();;) {
+  const Time first_asked = loop_.now();
+  const auto place = co_await lane.places.try_emplace(link->id(), loop_).first->second.take();
+  for (;;) {
     const Time asked = loop_.now();
     const Promise<pb::Reply> answered;
-    scope_.spawn(call(lane, link, request, first_asked, answered));
+    scope_.spawn(call(lane, link, request, first_asked, place, answered));
     pb::Reply reply = co_await answered.future();
     if (!failed_with(outcome(reply), Code::unreachable) ||
         loop_.now() < asked + tuning::kPoolReadTimeout || !lane.is_at_work(link, loop_.now()))
@@ -203,7 +210,7 @@ Task<pb::Reply> PoolReader::await_turn(Lane& lane, Link link, pb::Request reques
 
 // It outlives the search, since a read that another node has answered is still in this one's queue.
 Task<> PoolReader::call(Lane& lane, Link link, pb::Request request, Time first_asked,
-                        Promise<pb::Reply> answered) {
+                        ReadPlaces::Place /*place*/, Promise<pb::Reply> answered) {
   std::multiset<Time>& unanswered = lane.unanswered[link->id()];
   const auto asked = unanswered.insert(unanswered.end(), first_asked);
   ReadGate& gate = gates_.try_emplace(link->id(), loop_).first->second;

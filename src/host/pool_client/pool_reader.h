@@ -12,6 +12,7 @@
 
 #include "host/pool_client/pool_links.h"
 #include "host/pool_client/read_gate.h"
+#include "host/pool_client/read_places.h"
 #include "host/pool_client/tuning.h"
 #include "io/adaptive_timeout.h"
 
@@ -75,12 +76,14 @@ class PoolReader {
   struct Search;
   // The reads that share a kind of connection, and so take about as long.
   struct Lane {
+    size_t queued(const Link& link);
     Duration backlog(const Link& link, Time now);
     bool has_read_since(const Link& link, Time since) const;
     bool is_at_work(const Link& link, Time now) const;  // It has lately answered with bytes.
 
     Peer PoolLink::* connection;
     AdaptiveTimeout hedge_delay{tuning::kMinPoolReadHedgeDelay, tuning::kMaxPoolReadHedgeDelay};
+    std::map<PoolNodeId, ReadPlaces> places;
     std::map<PoolNodeId, std::multiset<Time>> unanswered;  // When each was first asked for.
     std::map<PoolNodeId, Time> last_read;                  // When it last answered with bytes.
   };
@@ -92,7 +95,7 @@ class PoolReader {
   void ask(Search& search, const Link& link);
   Task<> ask_loop(Search& search, Link link);
   Task<pb::Reply> await_turn(Lane& lane, Link link, pb::Request request);
-  Task<> call(Lane& lane, Link link, pb::Request request, Time first_asked,
+  Task<> call(Lane& lane, Link link, pb::Request request, Time first_asked, ReadPlaces::Place place,
               Promise<pb::Reply> answered);
   bool accepts(const Wanted& wanted, const pb::Reply& reply) const;
   Task<bool> try_variants(Search& search, Link link);

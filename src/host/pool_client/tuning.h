@@ -69,6 +69,9 @@ constexpr Duration kDenialLastsBesideAHolder = 1s;
 // read takes beside full intake. They wait for the second time at most.
 constexpr Duration kGatherReadsAfter = 5ms;
 constexpr Duration kMaxReadGatheringTime = 25ms;
+// A host's further reads of a node wait their turn on the host. So many are 4 MiB, which keep a
+// link of 25 Gbit/s busy for over a millisecond, and are a quarter of what a connection takes.
+constexpr size_t kMaxOpenReadsPerNode = 1024;
 // A copy that repair is moving can be missed at both ends, but not this many times in a row.
 constexpr int kMissesBeforePageIsLost = 3;
 // A device error may pass, so this many count as one miss.

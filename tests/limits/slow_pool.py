@@ -35,7 +35,6 @@ class SlowReads(SwapLoadTest):
             self.cluster.restart(*POOL)
         self.cluster.wait_healthy()
 
-    @known_bug("H6", "a write waited behind its neighbours' reads", is_race=True)
     def test_a_write_passes_the_pool_reads_of_thirty_neighbours(self) -> None:
         self.start_cluster(host_nvm="64MiB", pool_node_nvm="256MiB", words=["--nvm-direct"])
         self.deny_rings_to_the_pool()

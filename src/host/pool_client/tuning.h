@@ -39,6 +39,12 @@ constexpr RetryPolicy kPermitRetry{.delay = 20ms};
 // The pool counts as busy for this long after a permit was contended. For as long after a node gave
 // none, others are asked first.
 constexpr Duration kBusyPoolMemory = 1s;
+// A host has as much under way as it has stored in this time, so room comes at least this often.
+// The minimum is eight full segments, which keep eight slow nodes busy.
+constexpr Duration kHostWindowTime = 400ms;
+constexpr uint64_t kMinHostWindowBytes = 17 * kMiB;
+// The quickest upload shows what idle nodes would take. It is forgotten after this long.
+constexpr Duration kQuickestUploadLifetime = 10s;
 // Enough to get past one dead node and one full node.
 constexpr uint32_t kMaxUploadAttempts = 4;
 // How soon an upload notices that one of its nodes has stopped responding.

@@ -51,7 +51,15 @@ struct Uploader::Upload {
   bool is_over = false;
 };
 
+// A compaction does not queue behind demotions, which may need the room that it frees.
 Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, bool frees_space) {
+  if (frees_space) return store(records, frees_space);
+  uint64_t bytes = 0;
+  for (const ByteView record : records) bytes += record.size();
+  return window_.run(bytes, store(records, frees_space));
+}
+
+Task<Result<Segment>> Uploader::store(const std::vector<ByteView>& records, bool frees_space) {
   const auto upload = std::make_shared<Upload>(loop_, frees_space);
   if (hedge_debt_ > 0) --hedge_debt_;
   for (Time began; !upload->result && links_.writable().size() >= 2;) {

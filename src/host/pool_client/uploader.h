@@ -12,6 +12,7 @@
 #include "host/pool_client/permit_requester.h"
 #include "host/pool_client/pool_room.h"
 #include "host/pool_client/tuning.h"
+#include "host/pool_client/upload_window.h"
 #include "io/adaptive_timeout.h"
 
 namespace tierswap {
@@ -50,6 +51,7 @@ class Uploader {
     Claim claim{};
   };
 
+  Task<Result<Segment>> store(const std::vector<ByteView>& records, bool frees_space);
   bool may_hedge() const;
   Task<std::optional<Route>> await_permit(const Upload& upload, uint64_t bytes);
   std::vector<Link> choose_nodes(const Upload& upload, uint64_t bytes, Claim claim);
@@ -67,6 +69,7 @@ class Uploader {
   PoolRoom& room_;
   const SegmentTable& segments_;
   PermitRequester permits_{loop_, links_};
+  UploadWindow window_{loop_};
   uint32_t hedge_debt_ = 0;  // The uploads that have yet to pay for recent hedges.
   uint64_t next_count_ = 0;
   std::set<Serial> unsettled_;

@@ -1,6 +1,7 @@
 #include "host/pool_client/permit_requester.h"
 
 #include "base/deferred.h"
+#include "host/pool_client/reply_unless.h"
 
 namespace tierswap {
 namespace {
@@ -16,13 +17,7 @@ Link partner_in(const pb::Reply& reply, const std::vector<Link>& partners) {
 }  // namespace
 
 Task<> PermitRequester::await_turn() {
-  const auto place = queue_.emplace(queue_.end());
-  const Deferred leave([&] {
-    queue_.erase(place);
-    changed_.notify();
-  });
-  while (place != queue_.begin() || (open_requests_ > 0 && is_pool_busy()))
-    co_await changed_.wait();
+  return line_.pass([this] { return open_requests_ > 0 && is_pool_busy() ? kNever : Time::min(); });
 }
 
 Task<std::optional<Permit>> PermitRequester::request(Link primary, std::vector<Link> partners,
@@ -37,10 +32,12 @@ Task<std::optional<Permit>> PermitRequester::request(Link primary, std::vector<L
   ++open_requests_;
   const Deferred close([this] {
     --open_requests_;
-    changed_.notify();
+    line_.check();
   });
-  const pb::Reply reply =
-      co_await links_.call(primary, &PoolLink::reads, std::move(request), timeout_.get());
+  // In a busy pool all of the host's uploads wait for this answer.
+  const pb::Reply reply = co_await reply_unless(
+      loop_, scope_, links_.call(primary, &PoolLink::reads, std::move(request), timeout_.get()),
+      [&] { return links_.is_silent_beside_others(*primary); });
   const Time now = loop_.now();
   timeout_.note_answer(now - start);
   if (reply.permit().is_contended()) held_up_at_ = now;
@@ -51,7 +48,9 @@ Task<std::optional<Permit>> PermitRequester::request(Link primary, std::vector<L
     co_await Retry(loop_, tuning::kPermitRetry).wait(now - start);
     co_return std::nullopt;
   }
-  permitted_.add(bytes, now);
+  // What nobody else wanted is not held against a host. It would get nothing for seconds when the
+  // other hosts of a storm begin.
+  if (is_pool_busy()) permitted_.add(bytes, now);
   failed_at_.erase(primary->id());
   // This node has a queue too. A host that kept to it would get more or less than its share.
   if (reply.permit().is_contended()) failed_at_.clear();

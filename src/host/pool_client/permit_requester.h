@@ -8,6 +8,7 @@
 #include "base/limits.h"
 #include "host/pool_client/pool_links.h"
 #include "host/pool_client/tuning.h"
+#include "host/pool_client/waiting_line.h"
 #include "io/adaptive_timeout.h"
 
 namespace tierswap {
@@ -19,7 +20,7 @@ struct Permit {
 
 class PermitRequester {
  public:
-  PermitRequester(Loop& loop, PoolLinks& links) : loop_(loop), links_(links), changed_(loop) {}
+  PermitRequester(Loop& loop, PoolLinks& links) : loop_(loop), links_(links), line_(loop) {}
 
   // The caller may then choose its nodes, and call request() without waiting for anything else.
   Task<> await_turn();
@@ -39,13 +40,12 @@ class PermitRequester {
 
   Loop& loop_;
   PoolLinks& links_;
-  std::list<Done> queue_;
+  WaitingLine line_;
   uint32_t open_requests_ = 0;
   FadingSum permitted_{kUploadFairnessTime};
   Time held_up_at_ = Time::min();
   std::map<PoolNodeId, Time> failed_at_;
   AdaptiveTimeout timeout_{tuning::kMinPermitTimeout, tuning::kPoolWriteTimeout};
-  Signal changed_;
   Scope scope_;
 };
 

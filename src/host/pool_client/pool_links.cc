@@ -82,6 +82,11 @@ bool PoolLinks::has_slow_call() const {
   });
 }
 
+bool PoolLinks::is_silent_beside_others(const PoolLink& link) const {
+  const auto is_sound = [](const Link& it) { return it->takes_writes() && it->reads.responsive(); };
+  return !link.reads.responsive() && std::ranges::count_if(links_, is_sound) >= 2;
+}
+
 Link PoolLinks::find(PoolNodeId id) const {
   const auto found = std::ranges::find(links_, id, &PoolLink::id);
   return found == links_.end() ? nullptr : *found;

@@ -61,6 +61,9 @@ class PoolLinks {
   std::vector<Link> writable() const;
   // Whether a call to the pool is still open because a slow link or a slow commit holds it up.
   bool has_slow_call() const;
+  // Whether it misses pings while two nodes that take writes answer them. Its idle connection for
+  // uploads takes seconds to notice that.
+  bool is_silent_beside_others(const PoolLink& link) const;
   Link find(PoolNodeId id) const;
   uint32_t leavers() const { return leavers_; }  // How many members have left.
   // Notified when members or their responsiveness change.

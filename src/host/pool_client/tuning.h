@@ -33,8 +33,9 @@ constexpr Duration kMinRefillTimeout = 200ms;
 // nodes are slow, more would only add to their load.
 constexpr uint32_t kUploadsPerHedge = 16;
 constexpr uint32_t kMaxHedgeBurst = 4;
-// A request for a permit may take at least this long, since a busy node holds it for up to 150 ms.
-constexpr Duration kMinPermitTimeout = 250ms;
+// A request for a permit may take at least this long, since a busy node holds it for up to 450 ms.
+// A node that is silent is noticed sooner, by its pings.
+constexpr Duration kMinPermitTimeout = 700ms;
 constexpr RetryPolicy kPermitRetry{.delay = 20ms};
 // The pool counts as busy for this long after a permit was contended. For as long after a node gave
 // none, others are asked first.

@@ -7,6 +7,7 @@
 #include "format/segment.h"
 #include "format/serial.h"
 #include "host/pool_client/pair_put.h"
+#include "host/pool_client/reply_unless.h"
 #include "host/pool_client/tuning.h"
 
 namespace tierswap {
@@ -14,21 +15,6 @@ namespace {
 
 std::unexpected<Error> holder_is_away() {
   return fail(Code::unreachable, "a holder of the segment does not respond");
-}
-
-// It may outlast its caller's interest.
-struct OpenCall {
-  explicit OpenCall(Loop& loop) : ended(loop) {}
-
-  Signal ended;
-  bool has_ended = false;
-  Result<> result;
-};
-
-Task<> finish(Task<pb::Reply> reply, std::shared_ptr<OpenCall> call) {
-  call->result = outcome(co_await reply);
-  call->has_ended = true;
-  call->ended.notify();
 }
 
 }  // namespace
@@ -278,10 +264,13 @@ Task<Result<Serial>> Uploader::refill(const Segment& segment, pb::RefillSegment 
   }
   if (nodes.size() < 2) co_return holder_is_away();
   const size_t first = loop_.random() % 2;
-  const auto is_too_slow = [&] { return room_.has_quicker_room(segment.holders, segment.bytes); };
+  const auto is_in_vain = [&] {
+    return room_.has_quicker_room(segment.holders, segment.bytes) ||
+           links_.is_silent_beside_others(*nodes[0]) || links_.is_silent_beside_others(*nodes[1]);
+  };
   do {
     co_await permits_.await_turn();
-    if (!nodes[0]->takes_writes() || !nodes[1]->takes_writes() || is_too_slow())
+    if (!nodes[0]->takes_writes() || !nodes[1]->takes_writes() || is_in_vain())
       co_return holder_is_away();
   } while (!co_await permits_.request(nodes[first], {nodes[1 - first]}, refill.data().size()));
   const Serial generation{links_.epoch(), (next_count_ += 2) - 1};
@@ -297,15 +286,11 @@ Task<Result<Serial>> Uploader::refill(const Segment& segment, pb::RefillSegment 
   const Time start = loop_.now();
   const Duration timeout = refill_timeout_.get();
   // The call itself waits for as long as a slow disk makes progress.
-  const auto call = std::make_shared<OpenCall>(loop_);
-  scope_.spawn(
-      finish(links_.call_pair(nodes[first], nodes[1 - first], std::move(request), timeout), call));
-  while (!call->has_ended) {
-    if (is_too_slow()) co_return holder_is_away();
-    co_await call->ended.wait_for(tuning::kUploadCheckInterval);
-  }
-  refill_timeout_.note_answer(std::min(loop_.now() - start, timeout));
-  if (!call->result) co_return fail(call->result);
+  const pb::Reply reply = co_await reply_unless(
+      loop_, scope_, links_.call_pair(nodes[first], nodes[1 - first], std::move(request), timeout),
+      is_in_vain);
+  if (!is_in_vain()) refill_timeout_.note_answer(std::min(loop_.now() - start, timeout));
+  if (const Result<> refilled = outcome(reply); !refilled) co_return fail(refilled);
   co_return generation;
 }
 

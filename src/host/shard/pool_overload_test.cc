@@ -180,6 +180,43 @@ TEST_F(OverloadedPool, CarriesOnWhenANodesDiskTurnsSlow) {
   expect_fair_service(0.6);
 }
 
+TEST_F(OverloadedPool, DoesNotStopAHostThatHadThePoolToItself) {
+  limit_intake();
+  {
+    Scope alone;
+    alone.spawn(hosts[0].flood(kPoolPagesPerSecond));
+    world.run_for(800ms);
+  }
+  flood(10);
+  world.run_for(2s);
+  const double others_share =
+      static_cast<double>(hosts[0].done) / static_cast<double>(hosts[1].done);
+  RecordProperty("figures", fmt::format("{:.2f}", others_share));
+  EXPECT_GT(others_share, 0.75);
+}
+
+// A request for a permit may take 0.7 s, and all of a host's uploads wait for it.
+TEST_F(OverloadedPool, AsksAnotherNodeOnceOneIsSilent) {
+  limit_intake();
+  flood(10);
+  std::vector<Time> last_asked(kHosts, world.now());
+  Duration longest_pause{};
+  for (uint32_t number = 0; number < kHosts; ++number) {
+    hosts[number].computer.port.tamper = [&, number](bool is_reply, const Bytes& message) {
+      pb::Request request;
+      if (is_reply || !request.ParseFromString(message) || !request.has_upload_permit()) return;
+      longest_pause =
+          std::max(longest_pause, world.now() - std::exchange(last_asked[number], world.now()));
+    };
+  }
+  node(1).lose_power();
+  world.run_for(2s);
+  for (FloodedHost& host : hosts) host.computer.port.tamper = nullptr;
+  RecordProperty("figures", fmt::format("{:.2f} s", seconds(longest_pause)));
+  EXPECT_GT(longest_pause, 0s);
+  EXPECT_LT(longest_pause, tuning::kMinPermitTimeout);
+}
+
 // A host gets to upload a segment every 0.6 s.
 TEST_F(OverloadedPool, KeepsGuestsGoingBetweenTwoSegments) {
   limit_intake();

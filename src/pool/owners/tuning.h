@@ -45,7 +45,8 @@ constexpr uint64_t kMinUploadWindowBytes = 1536 * kKiB;
 // No window is larger, and puts wait in the node while this much is being relayed to their partner.
 // A connection is closed once it has twice as much unsent.
 constexpr uint64_t kMaxUploadWindowBytes = 32 * kMiB;
-// After about this long a host is told to ask again, so that it can try another node.
+// After about this long a host is told to ask again, so that it can try another node. Where a
+// window's time is longer, that applies.
 constexpr Duration kPermitWait = 100ms;
 // A host that has died, or no longer needs its permit, holds up a window for this long.
 constexpr Duration kPermitLifetime = 1s;

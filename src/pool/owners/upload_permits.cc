@@ -23,8 +23,9 @@ Task<pb::Reply> UploadPermits::answer(pb::Request request) {
     return it->uploaded.get(now) > waiter.uploaded.get(now);
   };
   waiters_.insert(std::ranges::find_if(waiters_, has_had_more), &waiter);
-  // Without jitter a host could be away each time that a window opens.
-  const Time deadline = now + loop_.jitter(tuning::kPermitWait);
+  // Windows open when a commit ends. A request that does not last until the next one is served by
+  // luck, and not by its rank. Without jitter a host could be away each time.
+  const Time deadline = now + loop_.jitter(std::max(tuning::kPermitWait, window_time()));
   const TimerId timer = loop_.at(deadline, [&, answer = waiter.answer] {
     if (waiters_.remove(&waiter) > 0) answer.set(std::nullopt);
   });
@@ -74,10 +75,13 @@ void UploadPermits::take_back(OwnerId owner, PoolNodeId partner) {
   if (permit != window.permits.end()) close(window, permit);
 }
 
+Duration UploadPermits::window_time() const {
+  return std::clamp(tuning::kSyncsPerUploadWindow * sync_time_(), tuning::kUploadWindowTime,
+                    tuning::kMaxUploadWindowTime);
+}
+
 void UploadPermits::close(Window& window, std::list<Permit>::iterator permit) {
-  const Duration syncs = tuning::kSyncsPerUploadWindow * sync_time_();
-  window.stored.set_time_constant(
-      std::clamp(syncs, tuning::kUploadWindowTime, tuning::kMaxUploadWindowTime), loop_.now());
+  window.stored.set_time_constant(window_time(), loop_.now());
   window.stored.add(permit->bytes, loop_.now());
   window.permits.erase(permit);
   grant_all_that_fit();

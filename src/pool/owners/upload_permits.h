@@ -38,7 +38,7 @@ class UploadPermits {
         sync_time_(std::move(sync_time)),
         put_ended_(loop) {}
 
-  // Returns on the owner's turn, or without a permit after about `kPermitWait`.
+  // Returns on the owner's turn, or without a permit after about `kPermitWait` or a window's time.
   Task<pb::Reply> answer(pb::Request request);
   // For any request that has come from its owner. A put or a refill of so many bytes waits for room
   // in its window, and takes that up until the result is called.
@@ -65,6 +65,7 @@ class UploadPermits {
     Promise<std::optional<PoolNodeId>> answer;
   };
 
+  Duration window_time() const;
   void close(Window& window, std::list<Permit>::iterator permit);
   void grant_all_that_fit();
   bool has_room(Window& window, uint64_t bytes, uint64_t min_window_bytes) const;

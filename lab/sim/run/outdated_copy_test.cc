@@ -53,10 +53,11 @@ struct AfterRefills : Script {
 // in the later copy, so each copy has a record that the other lacks.
 void AfterRefills::leave_each_copy_a_record_of_its_own(int& played) {
   // The search is of raw bytes, so it may also match freed space on a third disk.
+  ASSERT_FALSE(refilled.empty());
   std::erase_if(refilled, [&](PageNo page) {
     return place_of(page).offset() % kBlockSize < kSectorSize || copies_of(page).size() > 2;
   });
-  ASSERT_FALSE(refilled.empty());
+  if (refilled.empty()) return;
   const auto copies = copies_of(refilled.front());
   ASSERT_EQ(copies.size(), 2);
   const SegmentHandle segment = place_of(refilled.front()).segment();

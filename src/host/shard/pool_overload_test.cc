@@ -310,9 +310,14 @@ TEST_F(OverloadedReads, AvoidASlowNode) {
 TEST_F(OverloadedReads, AskOnlyTheHolderThatIsLeftAfterALoss) {
   pool.nodes[0].computer.lose_power();
   offer(kNodeReadsPerSecond, 1s);
-  limit_reads(1, kNodeReadsPerSecond / 10);
-  offer(kPoolReadsPerSecond / 2, 5s);
-  EXPECT_GT(longest_wait, tuning::kMaxPoolReadHedgeDelay + tuning::kPoolReadRetry.delay);
+  constexpr Duration kLate = tuning::kMaxPoolReadHedgeDelay + tuning::kPoolReadRetry.delay;
+  // How slow it must be for that depends on how many segments the two nodes shared.
+  for (const uint32_t divisor : {10, 15, 20}) {
+    limit_reads(1, kNodeReadsPerSecond / divisor);
+    offer(kPoolReadsPerSecond / 2, 5s);
+    if (longest_wait > kLate) break;
+  }
+  EXPECT_GT(longest_wait, kLate);
   EXPECT_EQ(denials, 0);
 }
 

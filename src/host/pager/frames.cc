@@ -246,7 +246,8 @@ void Frames::begin_leaving(PageNo page, Version saved) {
     huge_ranges_.on_not_resident(page);
   }
   huge_ranges_.on_split(page);
-  forget_origin(page);
+  // It may yet stay. Without its origin it would then count as changed, and end a SwapOutHold.
+  if (saved == Version::none || !cache_.may_be_on_wrong_disk()) forget_origin(page);
   states_[page] = PageState::leaving;
   ++leaving_;
   if (saved != Version::none) {
@@ -259,6 +260,7 @@ void Frames::begin_leaving(PageNo page, Version saved) {
 void Frames::vacate(PageNo page) {
   if (vacant_ >= 0) overdraft_ = allowed_excess_ = 0;
   ensure(state(page) == PageState::leaving, "only a leaving page gives up its frame");
+  forget_origin(page);
   --leaving_;
   states_[page] = PageState::absent;
   if (++vacant_ < 0) shrink_credits_ = std::min(shrink_credits_ + 1, tuning::kMaxShrinkCredits);

@@ -1,4 +1,5 @@
 // How the daemon learns that a range is in small pages, which it must before a range's first hole.
+#include <fcntl.h>
 #include <linux/mman.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -25,9 +26,13 @@ class SmallRangeTest : public testing::Test {
     ::madvise(other_.bytes().data(), kHugePageSize, MADV_NOHUGEPAGE);
     std::ranges::fill(other_.bytes(), 'x');
     pages_ = std::make_unique<LinuxHugePages>(guest_->memory, guest_->faults, note_, process_);
+    const std::string path = "/proc/self/fd/" + std::to_string(guest_->memory.get());
+    unmappable_ = Fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   }
 
+  // A sanitizer takes faults of its own, so none are counted there.
   static long page_faults() {
+    if (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer)) return 0;
     rusage usage{};
     ::getrusage(RUSAGE_THREAD, &usage);
     return usage.ru_minflt;  // NOLINT(*-union-access)
@@ -37,6 +42,7 @@ class SmallRangeTest : public testing::Test {
   LinuxHugePages::Note note_{};
   std::unique_ptr<RawGuest> guest_;
   Mapping other_;
+  Fd unmappable_;  // It is read-only, and the daemon maps a range for writing.
   std::unique_ptr<LinuxHugePages> pages_;
 };
 
@@ -48,6 +54,8 @@ TEST_F(SmallRangeTest, IsKnownWithoutMappingIt) {
   for (PageNo held = 0; held < kRange.count; ++held)
     ASSERT_TRUE(pages_->while_split(kRange, held, [] {}));
   EXPECT_LT(page_faults() - before, kRange.count);
+  const LinuxHugePages unmapped(unmappable_, guest_->faults, note_, process_);
+  EXPECT_TRUE(unmapped.while_split(kRange, 0, [] {}));
 }
 
 TEST_F(SmallRangeTest, AHugePageThatItsGuestMapsIsSplitWithoutMappingIt) {
@@ -68,6 +76,10 @@ TEST_F(SmallRangeTest, AHugePageThatItsGuestMapsIsSplitWithoutMappingIt) {
     faulted += page_faults() - before;
   }
   EXPECT_LT(faulted, kRounds);
+  ::madvise(huge.bytes().data(), kHugePageSize, MADV_POPULATE_WRITE);
+  ::madvise(huge.bytes().data(), kHugePageSize, MADV_COLLAPSE);
+  ::madvise(huge.bytes().data(), kHugePageSize, MADV_POPULATE_WRITE);
+  EXPECT_TRUE(LinuxHugePages(unmappable_, faults, note_, process_).while_split(kRange, 0, [] {}));
 }
 
 // The pin keeps it from being split.

@@ -143,7 +143,9 @@ bool PoolReader::is_worth_asking(const Search& search, const Link& link) const {
   bool will_answer = false;
   for (const Link& holder : search.holders) {
     const Peer& peer = search.peer_of(holder);
-    if (!search.awaited.contains(&peer) || !peer.responsive()) continue;
+    if (!peer.responsive()) continue;
+    will_answer |= !search.failures.contains(holder->id());  // It has been passed over so far.
+    if (!search.awaited.contains(&peer)) continue;
     if (search.lane.backlog(holder, now) < least) return false;
     ++awaited;
     will_answer |= !search.last_asked.contains(holder->id()) &&

@@ -29,6 +29,12 @@ As the last guard, the library ends a QEMU that gives a processor `EFER.SVME` or
 - A guest with the host's processor arrives unpaged if it changes its name, or if the target's daemon is older than 0.5.0.
 - `tierswap run` refuses to resume such a guest without `--from`, unless `-cpu` turns the feature off.
 
+## N3608: A paged copy with the same name
+
+A paged copy with both the name and the UUID of an unpaged guest still passed for its source. So the target now asks every host whether it has a stock QEMU of that UUID, and leaves the guest unpaged if one has. It does not ask if `--from` names the source. `paged_copy_test` and `NestingArrivals.test_beside_a_paged_copy_of_the_same_name` fail without that.
+
+It costs each arrival with the host's processor one call to every host, which reads its `/proc`, and up to 2 s if one is silent.
+
 ## What is left
 
-**N3608 is open,** and its test is expected to fail. A paged copy with both the name and the UUID of an unpaged guest still passes for its source. The guard then fails the migration if the feature is in use, which saves the guest only with `return-path`. A guest that has yet to use the feature loses it. Left to try: have every host say whether an unpaged QEMU has that UUID. That would still miss a source without a daemon.
+The true source is still missed if its daemon is silent, is older than 0.5.0, or may not inspect that QEMU. The guard then fails the migration if the feature is in use, which saves the guest only with `return-path`. A guest that has yet to use the feature loses it. To take silence for a yes would close most of that, but one dead host would then unpage every such guest that moves, just when memory is short. Nor could any answer cover a source outside the cluster.

@@ -8,7 +8,6 @@ from pathlib import Path
 
 from tests.harness.bare_guests import RESUMING, UUID, BareGuestTest, Domain
 from tests.harness.idle_qemu import QEMU
-from tests.harness.known_bugs import known_bug
 from tests.harness.processes import run, wait_until
 from tests.harness.switched_root import switched_root
 
@@ -83,7 +82,6 @@ class NestingArrivals(BareGuestTest):
         self.assertGreater(self.start([self.switched], name="copy").paged_bytes(), 0)
         self.assert_arrives_unpaged(self.start([QEMU]))
 
-    @known_bug("N3608", "'failed' != 'completed'")
     def test_beside_a_paged_copy_of_the_same_name(self) -> None:
         self.assertGreater(self.start([self.switched]).paged_bytes(), 0)
         self.assert_arrives_unpaged(self.start([QEMU]))

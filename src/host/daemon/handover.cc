@@ -6,6 +6,7 @@
 #include "format/digest.h"
 #include "host/daemon/guest_settings.h"
 #include "host/daemon/tuning.h"
+#include "io/gather.h"
 #include "rpc/server.h"
 
 namespace tierswap {
@@ -44,10 +45,27 @@ bool is_sought(const std::string& name, const pb::GuestRecord& record,
   return matches && request.proof() == proof_of(uuid, caller);
 }
 
+// The QEMUs here that have started unpaged, and whose UUID the caller knows.
+Task<std::vector<Qemu>> find_stock_qemus(QemuCensus& census, std::string caller, Bytes proof) {
+  std::vector<Qemu> qemus = (co_await census.take()).value_or(std::vector<Qemu>());
+  std::erase_if(qemus, [&](const Qemu& qemu) {
+    return !qemu.memory_socket.empty() || qemu.uuid.empty() || proof != proof_of(qemu.uuid, caller);
+  });
+  co_return qemus;
+}
+
 }  // namespace
 
 Task<pb::Reply> hand_over(const HostConfig& config, HostControl& control, ShardThread& shard,
                           std::string caller, pb::HandoverRequest request) {
+  if (request.seeks_stock_qemu()) {
+    pb::Reply reply;
+    for (const Qemu& qemu : co_await find_stock_qemus(control.census(), caller, request.proof())) {
+      reply.mutable_handover()->set_proof(proof_of(qemu.uuid, host_name(config.id)));
+      reply.mutable_handover()->set_has_stock_qemu(true);
+    }
+    co_return reply;
+  }
   const pb::HostStatus now = co_await control.status();
   if (const Result<> serving = control.check_serving(now); !serving)
     co_return error_reply(serving.error());
@@ -80,13 +98,11 @@ Task<pb::Reply> hand_over(const HostConfig& config, HostControl& control, ShardT
     }
     co_return reply;
   }
-  Result<std::vector<Qemu>> qemus;
-  if (request.vm().empty()) qemus = co_await control.census().take();
-  for (const Qemu& qemu : qemus.value_or(std::vector<Qemu>())) {
-    if (qemu.why_unpaged != kWhyOptedOutIsUnpaged || qemu.uuid.empty() ||
-        request.proof() != proof_of(qemu.uuid, caller)) {
-      continue;
-    }
+  std::vector<Qemu> qemus;
+  if (request.vm().empty())
+    qemus = co_await find_stock_qemus(control.census(), caller, request.proof());
+  for (const Qemu& qemu : qemus) {
+    if (qemu.why_unpaged != kWhyOptedOutIsUnpaged) continue;
     pb::Reply reply;
     reply.mutable_handover()->set_proof(proof_of(qemu.uuid, host_name(config.id)));
     reply.mutable_handover()->mutable_record()->set_is_opted_out(true);
@@ -166,7 +182,22 @@ Task<bool> SourceSearch::is_paged_there() {
   // A daemon before 0.5.0 hands over a stock QEMU's record too, and does not say which it is. But
   // only a pager names hot pages.
   if (answer && !answer->is_attached()) answer = co_await ask(*source_, guest_, 1);
-  co_return answer && (answer->is_attached() || !answer->hot_pages().empty());
+  if (!answer || (!answer->is_attached() && answer->hot_pages().empty())) co_return false;
+  if (!start_.source().empty()) co_return true;
+  std::vector<Task<bool>> searches;
+  for (const pb::HostRecord& host : hosts_.last_listed()) searches.push_back(has_stock_qemu(host));
+  co_return std::ranges::count(co_await gather(std::move(searches)), true) == 0;
+}
+
+// A silent host counts as having none. Otherwise one dead host would unpage every such arrival.
+Task<bool> SourceSearch::has_stock_qemu(pb::HostRecord host) {
+  const std::string name = host_name(host.id());
+  Peer peer(loop_, network_, name, host.address());
+  pb::HandoverRequest question;
+  question.set_seeks_stock_qemu(true);
+  const Result<pb::Handover> answer =
+      co_await call(peer, name, question, tuning::kStockQemuSearchTime);
+  co_return answer && answer->has_stock_qemu();
 }
 
 Task<Bytes> SourceSearch::hot_pages(uint32_t count) {
@@ -231,14 +262,20 @@ void SourceSearch::note_answer(Candidate candidate, const pb::GuestRecord& recor
 
 Task<Result<pb::Handover>> SourceSearch::ask(const Candidate& candidate, std::string vm,
                                              uint32_t hot_pages) {
+  pb::HandoverRequest question;
+  question.set_vm(vm);
+  question.set_hot_pages(hot_pages);
+  co_return co_await call(*candidate.peer, candidate.host, question, tuning::kHandoverTimeout);
+}
+
+Task<Result<pb::Handover>> SourceSearch::call(Peer& peer, std::string host,
+                                              pb::HandoverRequest question, Duration timeout) {
   pb::Request request;
-  request.mutable_handover()->set_vm(vm);
+  *request.mutable_handover() = std::move(question);
   request.mutable_handover()->set_proof(proof_of(start_.uuid(), host_name(host_)));
-  request.mutable_handover()->set_hot_pages(hot_pages);
-  pb::Reply reply = co_await candidate.peer->call(std::move(request), tuning::kHandoverTimeout);
+  pb::Reply reply = co_await peer.call(std::move(request), timeout);
   if (const Result<> answered = outcome(reply); !answered) co_return fail(answered);
-  if (reply.handover().proof() != proof_of(start_.uuid(), candidate.host))
-    co_return fail(Code::not_found);
+  if (reply.handover().proof() != proof_of(start_.uuid(), host)) co_return fail(Code::not_found);
   co_return std::move(*reply.mutable_handover());
 }
 

@@ -46,7 +46,8 @@ class SourceSearch {
   // Whether the search has left that open. This start may yet fail, and be repeated.
   bool may_run_under_another_name() const;
   // Whether a paged QEMU runs the guest, under its name and UUID. False in doubt. A restored copy
-  // of it has the UUID too, and a stock QEMU has no record at all.
+  // of it has the UUID too, and a stock QEMU has no record at all. So unless the user has named the
+  // source, it is also false if any host has a stock QEMU of that UUID.
   Task<bool> is_paged_there();
   Task<Bytes> hot_pages(uint32_t count);  // For afterwards. Empty if no source says.
 
@@ -62,7 +63,10 @@ class SourceSearch {
   void begin_asking(const pb::HostRecord& host, std::string vm);
   Task<> try_candidate(Candidate candidate);
   void note_answer(Candidate candidate, const pb::GuestRecord& record);
+  Task<bool> has_stock_qemu(pb::HostRecord host);
   Task<Result<pb::Handover>> ask(const Candidate& candidate, std::string vm, uint32_t hot_pages);
+  Task<Result<pb::Handover>> call(Peer& peer, std::string host, pb::HandoverRequest question,
+                                  Duration timeout);
 
   Loop& loop_;
   Network& network_;

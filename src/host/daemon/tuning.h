@@ -77,6 +77,9 @@ constexpr size_t kPublicUuidCharacters = 13;
 constexpr Duration kHandoverTimeout = 5s;
 // For this much of that time, only the hosts that have a VM of the guest's name are asked.
 constexpr Duration kHandoverByNameTime = 1s;
+// Each host has this long to say whether a stock QEMU has an arriving guest's UUID. A host that is
+// down holds up each such arrival for as long.
+constexpr Duration kStockQemuSearchTime = 2s;
 constexpr RetryPolicy kHandoverRetry{.delay = 100ms};
 // It repeats that search for this long while a host that may well be its source is silent.
 constexpr Duration kSilentSourceTimeout = 60s;

@@ -84,11 +84,12 @@ TEST_F(SmallRangeTest, AHugePageThatItsGuestMapsIsSplitWithoutMappingIt) {
 
 // The pin keeps it from being split.
 TEST_F(SmallRangeTest, IsNeverAHugePageWhicheverPartIsHeld) {
-  const Mapping huge = Mapping::aligned(guest_->memory, kHugePageSize).value();
+  Mapping huge = Mapping::aligned(guest_->memory, kHugePageSize).value();
   ::madvise(huge.bytes().data(), kHugePageSize, MADV_POPULATE_WRITE);
   other_ = Mapping();
   if (::madvise(huge.bytes().data(), kHugePageSize, MADV_COLLAPSE) != 0)
     GTEST_SKIP() << "the kernel has no huge page to spare";
+  huge = Mapping();  // On Linux 6.12, any other mapping keeps it from being split too.
   const PageHolder pin(guest_->memory);
   ASSERT_TRUE(pin.while_held(3, [&] {
     for (PageNo held = 0; held < kRange.count; held += kRange.count / 8)

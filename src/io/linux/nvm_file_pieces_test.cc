@@ -41,7 +41,7 @@ struct NvmPiecesTest : testing::TestWithParam<bool> {
 
   void expect_pieces(auto reading, const Bytes& expected, uint64_t calls_before) {
     EXPECT_TRUE(loop.run(std::move(reading)) == expected);
-    EXPECT_GE(calls_so_far("syscr:") - calls_before, expected.size() / tuning::kMaxReadBytes);
+    EXPECT_GE(calls_so_far("syscr:") - calls_before, expected.size() / tuning::kMaxTransferBytes);
   }
 
   ScratchFolder folder;
@@ -53,7 +53,7 @@ struct NvmPiecesTest : testing::TestWithParam<bool> {
 INSTANTIATE_TEST_SUITE_P(Direct, NvmPiecesTest, testing::Bool());
 
 TEST_P(NvmPiecesTest, EveryKindOfLongReadGoesInPieces) {
-  for (const uint64_t offset : {uint64_t{0}, uint64_t{1}, tuning::kMaxReadBytes - 1, kLong}) {
+  for (const uint64_t offset : {uint64_t{0}, uint64_t{1}, tuning::kMaxTransferBytes - 1, kLong}) {
     const Bytes expected = contents.substr(offset, kLong);
     for (const auto read : {&Nvm::read, &Nvm::read_uncached}) {
       const uint64_t before = calls_so_far("syscr:");

@@ -45,15 +45,14 @@ constexpr Duration kMinOverlappedWait = 15us;
 
 // ---- Direct I/O.
 
-// So many of one thread's reads or writes are with the device at once.
-constexpr unsigned kConcurrentTransfers = 64;
-// A read may wait behind all that the device has been given. So a thread starts no transfer while
-// so much is in flight, and long writes go in pieces of the second size (journal/2723).
-constexpr uint64_t kMaxBytesInFlight = 1 * kMiB;
-constexpr uint64_t kMaxTransferBytes = 256 * kKiB;
-// A reader thread has one piece of a long read in flight, of at most this size. Commits wait behind
-// these too.
-constexpr uint64_t kMaxReadBytes = 128 * kKiB;
+// A fault's read may wait behind all that the device has been given, and these bound that
+// (journal/4250). One call starts no transfer while it has so many in flight, or so many bytes. A
+// guest waits for each of such reads, but a commit's writes only have to keep the device busy.
+constexpr unsigned kMaxReadsInFlight = 64;
+constexpr unsigned kMaxWritesInFlight = 32;
+constexpr uint64_t kMaxBytesInFlight = 512 * kKiB;
+// Long reads and writes go in pieces of this size. A reader thread has one in flight.
+constexpr uint64_t kMaxTransferBytes = 128 * kKiB;
 // A thread that waits for one read polls for this long before it sleeps, if cores are spare.
 constexpr Duration kReadPollTime = 200us;
 

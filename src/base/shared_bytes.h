@@ -25,6 +25,11 @@ class SharedBytes {
             {start, size}};
   }
 
+  static SharedBytes owning(Bytes bytes) {
+    const auto owner = std::make_shared<Bytes>(std::move(bytes));
+    return {owner, *owner};
+  }
+
   SharedBytes slice(size_t offset, size_t length) const {
     return {owner_, bytes_.subspan(offset, length)};
   }

@@ -7,6 +7,12 @@ Future<Result<Bytes>> Nvm::read_range(ByteRange range, Cache cache) {
                                   : read(range.offset, range.length);
 }
 
+Task<Result<SharedBytes>> Nvm::read_shared(ByteRange range) {
+  Result<Bytes> bytes = co_await read(range.offset, range.length);
+  if (!bytes) co_return fail(bytes);
+  co_return SharedBytes::owning(std::move(*bytes));
+}
+
 Task<Result<Bytes>> Nvm::read_ranges(std::vector<ByteRange> ranges, Cache cache) {
   co_return co_await read_each(std::bind_front(&Nvm::read_range, this), ranges, cache);
 }

@@ -104,6 +104,10 @@ class Nvm {
     return read_uncached(offset, length);
   }
 
+  // As read(), for a long range. If it is whole blocks, the device puts them straight into a buffer
+  // that earlier reads have used, so there is no copy and no page fault.
+  virtual Task<Result<SharedBytes>> read_shared(ByteRange range);
+
   // The ranges, end to end. However many they are, the loop copies only a short read's worth.
   virtual Task<Result<Bytes>> read_ranges(std::vector<ByteRange> ranges, Cache cache);
 

@@ -31,6 +31,7 @@ class SectorBuffer {
 int read_fully(int file, uint64_t offset, std::span<char> into);
 
 // The same with direct I/O. The range may be any, and the file may end within its last sector.
+// It takes a copy unless the range is whole sectors, and `into` starts on a page.
 int read_direct(int file, uint64_t offset, std::span<char> into, uint64_t sector_size);
 
 // Fills in the data of those that succeed. False if the kernel does not permit io_uring.

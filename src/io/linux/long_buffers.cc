@@ -2,8 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <deque>
 #include <mutex>
-#include <vector>
 
 #include "io/linux/tuning.h"
 
@@ -26,6 +26,7 @@ struct Mapping {
 
   void* const base =
       ::mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  Time idle_since;
 };
 
 // Each buffer shares it, since one may be dropped after the statics have gone.
@@ -43,26 +44,45 @@ struct Spares {
 
   void give_back(std::unique_ptr<Mapping> mapping) {
     const std::scoped_lock lock(mutex);
+    mapping->idle_since = std::chrono::steady_clock::now();
     if (mappings.size() < tuning::kMaxSpareLongBuffers) mappings.push_back(std::move(mapping));
   }
 
+  // Null if there is none.
+  std::unique_ptr<Mapping> take_idle_since(Time since) {
+    const std::scoped_lock lock(mutex);
+    if (mappings.empty() || mappings.front()->idle_since > since) return nullptr;
+    std::unique_ptr<Mapping> first = std::move(mappings.front());
+    mappings.pop_front();
+    return first;
+  }
+
   std::mutex mutex;
-  std::vector<std::unique_ptr<Mapping>> mappings;
+  std::deque<std::unique_ptr<Mapping>> mappings;  // In the order in which they were given back.
 };
+
+const std::shared_ptr<Spares>& spares() {
+  static const auto all = std::make_shared<Spares>();
+  return all;
+}
 
 }  // namespace
 
 SharedBytes take_long_buffer(size_t size) {
   if (size < tuning::kMinLongBufferBytes || size > kMaxSegmentBytes)
     return SharedBytes::aligned(size);
-  static const auto spares = std::make_shared<Spares>();
-  std::unique_ptr<Mapping> mapping = spares->take();
+  std::unique_ptr<Mapping> mapping = spares()->take();
   if (mapping->base == MAP_FAILED) throw std::bad_alloc();
   const std::span bytes(mapping->start(), size);
-  const auto give_back = [to = spares](Mapping* it) {
+  const auto give_back = [to = spares()](Mapping* it) {
     to->give_back(std::unique_ptr<Mapping>(it));
   };
   return {std::shared_ptr<Mapping>(mapping.release(), give_back), bytes};
+}
+
+void release_long_buffers_idle_since(Time since) {
+  while (spares()->take_idle_since(since)) {
+  }
 }
 
 }  // namespace tierswap

@@ -1,5 +1,6 @@
 // Long transfers reach the device in pieces, between which it can serve a fault's read.
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <fstream>
 #include <random>
@@ -67,10 +68,34 @@ TEST_P(NvmPiecesTest, EveryKindOfLongReadGoesInPieces) {
   }
 }
 
+TEST_P(NvmPiecesTest, ASharedReadGoesInPiecesIntoTheBufferOfTheLast) {
+  const char* last = loop.run(nvm->read_shared({0, kLong})).value().span().data();
+  for (const uint64_t offset : {kLong, uint64_t{1}}) {
+    const uint64_t before = calls_so_far("syscr:");
+    const SharedBytes read = loop.run(nvm->read_shared({offset, kLong})).value();
+    EXPECT_GE(calls_so_far("syscr:") - before, kLong / tuning::kMaxTransferBytes);
+    EXPECT_TRUE(ByteView(read) == contents.substr(offset, kLong));
+    EXPECT_EQ(static_cast<const void*>(read.span().data()), last);
+  }
+  EXPECT_EQ(ByteView(loop.run(nvm->read_shared({3, 5})).value()), contents.substr(3, 5));
+  EXPECT_FALSE(loop.run(nvm->read_shared({kLong + 1, kLong})));
+}
+
+TEST_P(NvmPiecesTest, ABufferIsGivenUpOnlyOnceNothingHoldsIt) {
+  const auto is_mapped = [](char* start) { return ::msync(start, kPageSize, MS_ASYNC) == 0; };
+  const SharedBytes held = loop.run(nvm->read_shared({0, kLong})).value();
+  char* dropped = loop.run(nvm->read_shared({kLong, kLong})).value().span().data();
+  for (const Time deadline = loop.now() + 60s; is_mapped(dropped) && loop.now() < deadline;)
+    loop.run(loop.sleep(10ms));
+  EXPECT_FALSE(is_mapped(dropped));
+  EXPECT_TRUE(ByteView(held) == contents.substr(0, kLong));
+}
+
 TEST_P(NvmPiecesTest, ALongReadFailsIfItsLastPieceIsShort) {
   std::filesystem::resize_file(folder / "nvm", 2 * kLong - kPageSize);
   EXPECT_FALSE(loop.run(nvm->read(kLong, kLong)));
   EXPECT_FALSE(loop.run(nvm->read_uncached(kLong, kLong)));
+  EXPECT_FALSE(loop.run(nvm->read_shared({kLong, kLong})));
 }
 
 // Writes that overlap go one by one, without io_uring, so the kernel counts them.

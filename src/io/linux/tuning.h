@@ -115,6 +115,8 @@ constexpr uint64_t kMinLongBufferBytes = 1 * kMiB;
 // So many are kept once they have been needed, each with 2 or 4 MiB. That is what one commit frees
 // at 5 GB a second.
 constexpr size_t kMaxSpareLongBuffers = 64;
+// One that is not used for once or twice this time is given up, so that a storm leaves none behind.
+constexpr Duration kLongBufferIdleTime = 1s;
 // An I/O thread's workers start when first needed. Two can hash all that their thread can receive.
 constexpr size_t kWorkersPerIoThread = 2;
 // An I/O thread stops reading a connection while the loop has this much of it still to take. Each

@@ -26,10 +26,11 @@ struct MoverStats {
 
 // The records that one move has read, and the buffers that they point into.
 struct MoveBatch {
-  ByteView keep(Bytes bytes) { return buffers.emplace_back(std::move(bytes)); }
+  ByteView keep(SharedBytes bytes) { return buffers.emplace_back(std::move(bytes)); }
+  ByteView keep(Bytes bytes) { return keep(SharedBytes::owning(std::move(bytes))); }
 
   std::vector<MovedRecord> records;
-  std::deque<Bytes> buffers;
+  std::deque<SharedBytes> buffers;
   std::vector<PageRef> copies;  // The pages whose records are swap-cache copies.
   // For a batch that was read from the pool: when its youngest record was demoted.
   Time demoted_at = Time::min();

@@ -123,7 +123,7 @@ std::map<ExtentId, std::vector<PageRef>> KeptPages::choose_to_evacuate(size_t ex
 
 // A record that does not read right stays where it is, since it may yet.
 Task<> KeptPages::evacuate(ExtentId extent, const std::vector<PageRef>& pages) {
-  const Bytes image = co_await local_.read(extent);
+  const SharedBytes image = co_await local_.read(extent);
   for (const auto [id, page] : pages) {
     VmState& vm = *index_.find(id);
     const auto [version, place] = vm.table.get(page);

@@ -1,4 +1,5 @@
 // A host starts on the wrong disk beneath a paged guest, and then gets its right one back.
+#include "base/rare_path.h"
 #include "sim/run/test_paged_guest.h"
 
 namespace tierswap::sim {
@@ -50,6 +51,18 @@ TEST_F(WrongDisk, AGuestThatReadsEveryPageChangesNothing) {
   start_on_wrong_disk(old_);
   for (PageNo page = 0; page < 2 * kPages; ++page) ASSERT_TRUE(reads(page % kPages));
   world.run_for(3s);
+  expect_no_loss_on_right_disk();
+}
+
+TEST_F(WrongDisk, NorOneWhoseEvictedPagesStayInHugePages) {
+  start_on_wrong_disk(old_);
+  const std::atomic<uint64_t>& stayed = rare_paths().at("pager: a page stays in a huge page");
+  const uint64_t enough = stayed + 3;
+  for (int round = 0; stayed < enough; ++round) {
+    ASSERT_LT(round, 200) << "too few pages have stayed";
+    for (PageNo page = 0; page < kPages; ++page) ASSERT_TRUE(reads(page));
+  }
+  for (PageNo page = 0; page < kPages; ++page) ASSERT_TRUE(reads(page));
   expect_no_loss_on_right_disk();
 }
 

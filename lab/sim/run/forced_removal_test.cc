@@ -227,7 +227,11 @@ void MoveToADeadNode::TestBody() {
   const std::string said = refusal_for(added, false);
   world.run_for(60s);
   was_unknown_at_first = at_first < bytes_said_to_be_unreachable();
-  EXPECT_TRUE(said.contains(format_size(bytes_said_to_be_unreachable()) + " of host/0")) << said;
+  // No segment need have come to lie on just those two nodes.
+  const uint64_t at_risk = bytes_said_to_be_unreachable();
+  EXPECT_TRUE(said.contains(at_risk > 0 ? format_size(at_risk) + " of host/0"
+                                        : "No host that answered has a page without a copy"))
+      << said;
 }
 
 // One of the host's regular inventories may happen to follow the last move.

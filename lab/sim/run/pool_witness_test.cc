@@ -533,7 +533,7 @@ TEST(ThirdRecord, ACatalogThatTheHostCarriesGetsOneToo) {
 // If etcd has recorded the drop before the pair had the new catalog, the old catalog is enough.
 TEST(ThirdRecord, TooFewThirdNodesDoNotStandInForEtcd) {
   int waits = 0;
-  for (uint64_t seed = 1; seed <= 6; ++seed) {
+  for (uint64_t seed = 1; seed <= 6 || (waits == 0 && seed <= 40); ++seed) {
     PairedHost run(seed, 4);
     const auto read_root = [&] {
       pb::LedgerRoot root;

@@ -61,11 +61,12 @@ In an earlier run, with each case in one stretch, "before" had 29 MB/s and 13 ms
 
 ## In `kestrel-gaps`
 
-One run each. The bystanders' p99 is by group, and counts minor faults, as the report does.
+One run each, unless marked. The bystanders' p99 is by group, and counts minor faults, as the report does.
 
 | Drive | Build | Bystanders' p99, ms |
 |---|---|---|
 | Steady | Before (disturbed by a trace of the scheduler) | 1.9 to 2.9 |
+| Steady, on a quiet machine, with `--limits capped` | 0.4.0, three runs | 2.2 to 2.3 |
 | Steady | 1 | 0.47 to 0.56 |
 | Steady | 1, with 256 KiB of writes and reads of 64 KiB | 0.42 to 0.51 |
 | Steady | 1 to 3 | 0.60 to 0.70 |
@@ -73,8 +74,9 @@ One run each. The bystanders' p99 is by group, and counts minor faults, as the r
 | Real, with the pool in memory; the writer got 184 MB/s | 1 | 1.4 to 1.9 |
 | The same; 141 MB/s | 1, with 256 KiB of writes and reads of 64 KiB | 0.74 to 0.90 |
 | The same; 160 to 300 MB/s | Four sets of bounds for writes, in turn every 200 ms | 1.8 to 3.6, whichever it was |
+| Real, with the pool on it, beside builds and a load of 70; 249 MB/s | 1 to 3 | 4.3 |
 
-In the last three the disk was so slow that the ageing ran on into the storm. **So the target is not shown for a storm on the real disk,** only in the small program.
+In the three with the pool in memory, the disk was so slow that the ageing ran on into the storm. **So the target is not shown for a storm on the real disk,** only in the small program.
 
 ## What the writer spends beside the device
 

@@ -746,3 +746,4 @@ G, M, H, R and U are those of a later outside review. Some are still open; each 
 | [N3860, N3861, N3862](3860-n3860-n3861-n3862-three-gaps-in-the-fixes-of-migrations.md) | Three gaps in the fixes of migrations |
 | [N4102](4102-n4102-a-page-that-stays-makes-the-wrong-drive-final.md) | A page that stays in a huge page makes the wrong drive final |
 | [N4300](4300-n4300-a-second-read-of-a-failing-page-is-given-up-early.md) | A second read of a failing page is given up early |
+| [N4152](4152-n4152-a-read-skips-its-second-holder.md) | A late read from the pool skips its second holder |

@@ -101,4 +101,4 @@ The order of filling came together with another kind of limits, which changes th
 
 1. **Reads.** The best run read 828 MB/s, and its drive was 69% busy. Its last second gained 30% of each extent, and a longer storm goes on to worse ones.
 2. **A commit takes 13 to 17 ms,** of which the layout is 3 and its 350 to 500 requests 8 to 11. So a swap-out's median is 29 ms and its p99.9 84, against a target of 50. The layout could overlap the previous commit's writes, if the two shared no block.
-3. **The count of bytes written leaves out the sectors that only complete a block,** as it always has. In gaps the drive gets 1.1 to 2.1 times the records' bytes, and the figures for wear show little of that.
+3. **The count of bytes written leaves out the sectors that only complete a block,** as it always has ([N4103](bugs/4103-n4103-bytes-written-leave-out-the-rest-of-a-block.md)). In gaps the drive gets 1.1 to 2.1 times the records' bytes, and the figures for wear show little of that.

@@ -22,6 +22,8 @@ That process reads each answer, and fails the migration after any loss.
 
 A second tester (a model) suspected that the loss is still forgotten if that process is stopped meanwhile, and it was. The daemon now looks at its disk each second for as long as a guest is on its way, and writes a loss into the guards, as a recovery does. `test_nor_if_the_check_stands_still_meanwhile` fails without that. It costs a second look at the disk each second of a migration.
 
+A third tester (a model) showed that this did not reach a swap disk whose copy was under way. The mark only removed the file of progress, which suits a daemon that has not opened its VMs, and the running one wrote it all back within two writes. The copy now takes the file's absence for the loss, and forgets what it had counted. `NbdExportTest.ACopyThatIsMarkedLostMidwayIsNotCompletedByItsRest` failed before. A new state of the guard was the other option; but a lost guard lets reads through, which an incomplete copy must not. It costs one more system call for each write of a copy.
+
 ## Cost
 
 A drive that reads as blank for a moment now fails a migration, and its guest stays on the source.

@@ -316,8 +316,6 @@ void VmSockets::remove_stale_files(OwnerId owner) const {
   }
 }
 
-// A VM that does not come back, or cannot be opened, is marked only here. A disk's export repeats a
-// mark that fails here, and stays closed if it fails again.
 // Looking takes the lock for a moment, which would fail a launcher that has yet to take it.
 bool VmSockets::has_arrivals() const {
   return std::ranges::any_of(vms_, [this](const auto& entry) {
@@ -327,6 +325,8 @@ bool VmSockets::has_arrivals() const {
   });
 }
 
+// A VM that does not come back, or cannot be opened, is marked only here. A disk's export repeats a
+// mark that fails here, and stays closed if it fails again.
 Result<> VmSockets::turn_away_arrivals(OwnerId owner) const {
   const auto files = list_folder(config_.socket_folder());
   if (!files) return fail(Code::io, files.error().message);

@@ -33,9 +33,7 @@ Result<> IncomingCopy::refresh() {
   if (!incomplete_) return {};
   has_guest_arrived_ = false;
   if (*state == CopyState::incomplete) return load();
-  copied_.clear();
-  saved_ranges_ = 0;
-  ::unlink(attach::progress_path(socket_).c_str());
+  forget(0, disk_bytes_);
   return attach::write_guard(socket_, CopyState::incomplete);
 }
 
@@ -49,6 +47,7 @@ bool IncomingCopy::has_guest_arrived() {
 void IncomingCopy::note_refusal(uint64_t offset, uint64_t length) {
   if (has_guest_arrived() || length == 0 || offset >= disk_bytes_) return;
   if (attach::read_guard(socket_) == CopyState::lost) return;  // No later change may complete it.
+  heed_loss();
   if (!std::exchange(incomplete_, true)) copied_.add(Interval::right_open(0, disk_bytes_));
   forget(offset, length);
   std::ignore = save(offset, length);  // Without the file, a restart counts nothing as copied.
@@ -56,9 +55,16 @@ void IncomingCopy::note_refusal(uint64_t offset, uint64_t length) {
     spdlog::error("a swap disk's copy has missed a change: {}", marked.error().message);
 }
 
+// attach::mark_copy_lost() removes the file. What it listed must then not be written back.
+void IncomingCopy::heed_loss() {
+  if (has_file_ && ::access(attach::progress_path(socket_).c_str(), F_OK) != 0 && errno == ENOENT)
+    forget(0, disk_bytes_);
+}
+
 // The file may list a part of the range. Removing it takes neither room nor a descriptor.
 void IncomingCopy::forget(uint64_t offset, uint64_t length) {
   copied_.subtract(Interval::right_open(offset, offset + length));
+  has_file_ = false;
   saved_ranges_ = 0;
   ::unlink(attach::progress_path(socket_).c_str());
 }
@@ -68,6 +74,7 @@ Result<> IncomingCopy::load() {
   const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
   if (!file && errno == ENOENT) return {};
   if (!file) return fail_errno("cannot open " + path);
+  has_file_ = true;
   std::vector<Range> ranges(tuning::kNbdMaxCopiedRanges);
   while (const ssize_t length = ::read(file.get(), ranges.data(), ranges.size() * sizeof(Range))) {
     if (length < 0) return fail_errno("cannot read " + path);
@@ -88,7 +95,9 @@ Result<> IncomingCopy::save(uint64_t offset, uint64_t length) {
   const auto position = static_cast<off_t>(saved_ranges_ * sizeof(Range));
   saved_ranges_ += ranges.size();
   const std::string path = attach::progress_path(socket_);
-  const Fd file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  const int creates = has_file_ ? 0 : O_CREAT;
+  const Fd file(::open(path.c_str(), O_WRONLY | creates | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (file) has_file_ = true;
   const size_t bytes = ranges.size() * sizeof(Range);
   if (file && std::cmp_equal(::pwrite(file.get(), ranges.data(), bytes, position), bytes))
     return {};
@@ -96,9 +105,12 @@ Result<> IncomingCopy::save(uint64_t offset, uint64_t length) {
 }
 
 Result<> IncomingCopy::add(uint64_t offset, uint64_t length) {
+  heed_loss();
   copied_.add(Interval::right_open(offset, offset + length));
   const Result<> noted = note_progress(offset, length);
-  if (!noted) forget(offset, length);
+  if (noted) return noted;
+  heed_loss();  // It may be why.
+  forget(offset, length);
   return noted;
 }
 

@@ -35,6 +35,7 @@ class IncomingCopy {
   void note_refusal(uint64_t offset, uint64_t length);
 
  private:
+  void heed_loss();
   void forget(uint64_t offset, uint64_t length);
   Result<> load();
   Result<> save(uint64_t offset, uint64_t length);
@@ -46,6 +47,7 @@ class IncomingCopy {
   bool incomplete_ = false;
   bool has_guest_arrived_ = false;
   boost::icl::interval_set<uint64_t> copied_;
+  bool has_file_ = false;    // Of progress, as far as this knows.
   size_t saved_ranges_ = 0;  // So many at the start of the file cover `copied_`, unless zero.
 };
 

@@ -411,6 +411,27 @@ TEST_F(NbdExportTest, NorIsOneOverAPartThatWasCopiedBeforeARestart) {
   EXPECT_EQ(target.finish(target.send_read(0, 1)), EIO);
 }
 
+TEST_F(NbdExportTest, ACopyThatIsMarkedLostMidwayIsNotCompletedByItsRest) {
+  for (const bool restarts : {false, true}) {
+    ASSERT_TRUE(attach::write_guard(socket, attach::CopyState::awaited));
+    {
+      Client target(loop, socket);
+      EXPECT_EQ(target.write(0, "a"), 0);
+      ASSERT_TRUE(attach::mark_copy_lost(socket));
+      for (uint64_t offset = 1; offset < 4; ++offset) EXPECT_EQ(target.write(offset, "b"), 0);
+    }
+    if (restarts) {
+      served.reset();
+      served = NbdExport::open(loop, space.backend(), mode, borrowed, socket, 1h).value();
+    }
+    Client target(loop, socket);
+    EXPECT_EQ(target.finish(nbd_aio_zero(target.nbd(), 64 * kMiB - 4, 4, {}, 0)), 0);
+    EXPECT_EQ(attach::read_guard(socket), attach::CopyState::incomplete);
+    EXPECT_EQ(target.write(0, "c"), 0);
+    EXPECT_EQ(attach::read_guard(socket), attach::CopyState::complete);
+  }
+}
+
 TEST_F(NbdExportTest, NorIsOneThatMadeTooManyPieces) {
   ASSERT_TRUE(attach::write_guard(socket, attach::CopyState::awaited));
   Client target(loop, socket);

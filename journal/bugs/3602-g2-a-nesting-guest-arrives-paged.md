@@ -33,6 +33,8 @@ As the last guard, the library ends a QEMU that gives a processor `EFER.SVME` or
 
 A paged copy with both the name and the UUID of an unpaged guest still passed for its source. So the target now asks every host whether it has a stock QEMU of that UUID, and leaves the guest unpaged if one has. It does not ask if `--from` names the source. `paged_copy_test` and `NestingArrivals.test_beside_a_paged_copy_of_the_same_name` fail without that.
 
+An independent tester (a model) then showed that the target asked every host but itself, which misses a migration within one host. `PagedCopy.test_nor_on_the_targets_own` failed before. By reading, a host whose look at `/proc` had failed also said that it had none. That now counts as a yes, and has no test.
+
 It costs each arrival with the host's processor one call to every host, which reads its `/proc`, and up to 2 s if one is silent.
 
 ## What is left

@@ -30,6 +30,10 @@ class PagedCopy(BareGuestTest):
         self.assertEqual(self.paged_bytes_of(QEMU, host=2), 0)
         self.assertEqual(self.paged_bytes_of(EMULATOR, *RESUMING, host=1), 0)
 
+    def test_nor_on_the_targets_own(self) -> None:
+        self.assertEqual(self.paged_bytes_of(QEMU, host=1), 0)
+        self.assertEqual(self.paged_bytes_of(EMULATOR, *RESUMING, host=1), 0)
+
     @known_bug("N3608", "!= 0")
     def test_nor_if_that_hosts_daemon_is_down(self) -> None:
         self.assertEqual(self.paged_bytes_of(QEMU, host=2), 0)

@@ -46,9 +46,11 @@ bool is_sought(const std::string& name, const pb::GuestRecord& record,
 }
 
 // The QEMUs here that have started unpaged, and whose UUID the caller knows.
-Task<std::vector<Qemu>> find_stock_qemus(QemuCensus& census, std::string caller, Bytes proof) {
-  std::vector<Qemu> qemus = (co_await census.take()).value_or(std::vector<Qemu>());
-  std::erase_if(qemus, [&](const Qemu& qemu) {
+Task<Result<std::vector<Qemu>>> find_stock_qemus(QemuCensus& census, std::string caller,
+                                                 Bytes proof) {
+  Result<std::vector<Qemu>> qemus = co_await census.take();
+  if (!qemus) co_return qemus;
+  std::erase_if(*qemus, [&](const Qemu& qemu) {
     return !qemu.memory_socket.empty() || qemu.uuid.empty() || proof != proof_of(qemu.uuid, caller);
   });
   co_return qemus;
@@ -59,8 +61,11 @@ Task<std::vector<Qemu>> find_stock_qemus(QemuCensus& census, std::string caller,
 Task<pb::Reply> hand_over(const HostConfig& config, HostControl& control, ShardThread& shard,
                           std::string caller, pb::HandoverRequest request) {
   if (request.seeks_stock_qemu()) {
+    const auto qemus = co_await find_stock_qemus(control.census(), caller, request.proof());
+    if (!qemus)
+      co_return error_reply({Code::io, qemus.error().message});  // This host is not silent.
     pb::Reply reply;
-    for (const Qemu& qemu : co_await find_stock_qemus(control.census(), caller, request.proof())) {
+    for (const Qemu& qemu : *qemus) {
       reply.mutable_handover()->set_proof(proof_of(qemu.uuid, host_name(config.id)));
       reply.mutable_handover()->set_has_stock_qemu(true);
     }
@@ -100,7 +105,7 @@ Task<pb::Reply> hand_over(const HostConfig& config, HostControl& control, ShardT
   }
   std::vector<Qemu> qemus;
   if (request.vm().empty())
-    qemus = co_await find_stock_qemus(control.census(), caller, request.proof());
+    qemus = (co_await find_stock_qemus(control.census(), caller, request.proof())).value_or(qemus);
   for (const Qemu& qemu : qemus) {
     if (qemu.why_unpaged != kWhyOptedOutIsUnpaged) continue;
     pb::Reply reply;
@@ -175,7 +180,7 @@ Task<> SourceSearch::await_answers(Duration patience, size_t other_tasks) {
     co_await progress_.wait(deadline);
 }
 
-Task<bool> SourceSearch::is_paged_there() {
+Task<bool> SourceSearch::is_paged_there(QemuCensus& census) {
   co_await find_record(/*asks_every_host=*/true);
   if (!source_) co_return false;
   Result<pb::Handover> answer = co_await ask(*source_, guest_, 0);
@@ -184,12 +189,16 @@ Task<bool> SourceSearch::is_paged_there() {
   if (answer && !answer->is_attached()) answer = co_await ask(*source_, guest_, 1);
   if (!answer || (!answer->is_attached() && answer->hot_pages().empty())) co_return false;
   if (!start_.source().empty()) co_return true;
+  const std::string own = host_name(host_);
+  const auto here = co_await find_stock_qemus(census, own, proof_of(start_.uuid(), own));
+  if (!here || !here->empty()) co_return false;
   std::vector<Task<bool>> searches;
   for (const pb::HostRecord& host : hosts_.last_listed()) searches.push_back(has_stock_qemu(host));
   co_return std::ranges::count(co_await gather(std::move(searches)), true) == 0;
 }
 
 // A silent host counts as having none. Otherwise one dead host would unpage every such arrival.
+// One that could not look may have one.
 Task<bool> SourceSearch::has_stock_qemu(pb::HostRecord host) {
   const std::string name = host_name(host.id());
   Peer peer(loop_, network_, name, host.address());
@@ -197,7 +206,7 @@ Task<bool> SourceSearch::has_stock_qemu(pb::HostRecord host) {
   question.set_seeks_stock_qemu(true);
   const Result<pb::Handover> answer =
       co_await call(peer, name, question, tuning::kStockQemuSearchTime);
-  co_return answer && answer->has_stock_qemu();
+  co_return answer ? answer->has_stock_qemu() : failed_with(answer, Code::io);
 }
 
 Task<Bytes> SourceSearch::hot_pages(uint32_t count) {

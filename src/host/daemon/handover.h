@@ -47,8 +47,8 @@ class SourceSearch {
   bool may_run_under_another_name() const;
   // Whether a paged QEMU runs the guest, under its name and UUID. False in doubt. A restored copy
   // of it has the UUID too, and a stock QEMU has no record at all. So unless the user has named the
-  // source, it is also false if any host has a stock QEMU of that UUID.
-  Task<bool> is_paged_there();
+  // source, it is also false if any host, this one too, has a stock QEMU of that UUID.
+  Task<bool> is_paged_there(QemuCensus& census);
   Task<Bytes> hot_pages(uint32_t count);  // For afterwards. Empty if no source says.
 
  private:

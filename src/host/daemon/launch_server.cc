@@ -154,7 +154,7 @@ Task<bool> LaunchServer::meets_condition(launch::Request request, ClientProcess 
   if (start.may_nest() && start.resumes()) {
     if (request.use != launch::Use::incoming_ram) co_return false;
     if (co_await is_paged_here(config_, control_, start)) co_return true;
-    co_return co_await source.is_paged_there();
+    co_return co_await source.is_paged_there(control_.census());
   }
   if (start.domain().empty()) co_return true;
   const auto accepts = std::make_shared<bool>();

@@ -13,6 +13,7 @@ MACHINE = "-name", "web", *UUID, "-chardev", "null,id=charmonitor", "-accel", "k
 class PagedCopy(BareGuestTest):
     def setUp(self) -> None:
         self.start_cluster(hosts=3, pool_nodes=0)
+        self.cluster.add_vm("other", size="1MiB", host=2)  # Only then is a new host sure to be listed in etcd.
         self.assertGreater(self.paged_bytes_of(EMULATOR, host=0), 0)
 
     def paged_bytes_of(self, program: object, *options: object, host: int) -> int:

@@ -436,6 +436,22 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [3651 Refusing in the monitor](3651-refusing-in-the-monitor.md) | A request is refused before QEMU begins it |
 | [3900 Changed checks, judged](3900-changed-checks-judged.md) | Each verdict stands in its commit's message, also where it says "weaker" |
 
+## Storms on a steady drive
+
+| Entry | Decided |
+|---|---|
+| [3950 A steady drive](3950-a-steady-drive.md) | A preloaded library gives each node of the benchmark one NVMe drive's pace |
+| [4050 The onset of a storm](4050-the-onset-of-a-storm.md) | Workers slept on the address space's lock; counts of references replace a mapping |
+| [4100 Filling gaps off the loop](4100-filling-gaps-off-the-loop.md) | Workers lay out the blocks, and the cleaner sweeps further ahead |
+| [4101 Layouts that avoid gaps](4101-layouts-that-avoid-gaps.md) | None that can be had saves over 13% of the reads |
+| [4150 Pacing demotion](4150-pacing-demotion.md) | It follows what guests write |
+| [4151 Whole extents in a rush](4151-whole-extents-in-a-rush.md) | Lost: busy guests set it off, and it costs wear |
+| [4200 The longest waits of an overloaded pool](4200-the-longest-waits-of-an-overloaded-pool.md) | They were the shared disk's |
+| [4201 Permits by rank](4201-permits-by-rank-and-not-by-luck.md) | A request outlasts a slow commit, and uncontended uploads are not charged |
+| [4202 A window of uploads](4202-a-window-of-uploads-for-each-host.md) | A host has under way what the pool has lately stored for it |
+| [4250 What the drive is given at once](4250-what-the-drive-is-given-at-once.md) | Pieces, a short queue of writes, and extents read in place |
+| [4251 A woken guest behind a worker](4251-a-guest-behind-a-worker.md) | What is left of bystanders' long faults, and a fix that failed |
+
 ## Old terms
 
 Entries keep the words and the paths of their day. Many have since been replaced by the terms of [the manual](../docs/architecture.md#terms) and of [the source](../src/README.md).

@@ -745,5 +745,6 @@ G, M, H, R and U are those of a later outside review. Some are still open; each 
 | [N3858](3858-n3858-a-lease-ends-without-a-stranger.md) | A guest's RAM loses its lease although nobody has opened it |
 | [N3860, N3861, N3862](3860-n3860-n3861-n3862-three-gaps-in-the-fixes-of-migrations.md) | Three gaps in the fixes of migrations |
 | [N4102](4102-n4102-a-page-that-stays-makes-the-wrong-drive-final.md) | A page that stays in a huge page makes the wrong drive final |
+| [N4103](4103-n4103-bytes-written-leave-out-the-rest-of-a-block.md) | The count of bytes written leaves out the rest of a block |
 | [N4300](4300-n4300-a-second-read-of-a-failing-page-is-given-up-early.md) | A second read of a failing page is given up early |
 | [N4152](4152-n4152-a-read-skips-its-second-holder.md) | A late read from the pool skips its second holder |

@@ -26,6 +26,7 @@ void Process::cancel(TimerId timer) {
 
 Future<> Process::offload(Callback work) {
   const Promise<> done;
+  if (are_workers_stuck) return done.future();
   after_a_moment([this, done, work = std::move(work)]() mutable {
     work();
     post([done] { done.set(); });

@@ -44,6 +44,7 @@ class Process final : public Loop {
   void jump_clock(Duration forward);
 
   Duration callback_cost = 100ns;  // Each callback takes from this to twice this.
+  bool are_workers_stuck = false;  // What is offloaded meanwhile never begins.
   // Called inside halt(), so it must not destroy anything that is running.
   std::function<void()> on_halt;
 

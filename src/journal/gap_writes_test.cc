@@ -111,6 +111,17 @@ TEST(GapWrites, KeepEveryLiveByteInWholeBlocks) {
   }
 }
 
+// One VM's reads of a hung drive can hold them all, and every VM's writes wait for the commit.
+TEST(GapWrites, AreCommittedWhileTheWorkersAreStuck) {
+  NodeWithGaps node(1);
+  node.computer.process.are_workers_stuck = true;
+  node.write_records(kManyWrites);
+  const Future<> durable = node.journal->durable();
+  node.world.run_for(1s);
+  ASSERT_TRUE(durable.await_ready());
+  EXPECT_TRUE(node.has(node.latest));
+}
+
 // The commit before the torn one is not sealed, so a start checks its data too.
 TEST(GapWrites, HarmNoEarlierCommitWhenThePowerFails) {
   int kept = 0;

@@ -30,6 +30,9 @@ constexpr uint64_t kCommitDataPieceBytes = 32 * kKiB - kSectorSize;
 // A commit with more writes into gaps than this has a worker lay them out. These take the loop
 // about as long as waking the worker would.
 constexpr size_t kMaxGapWritesOnLoop = 16;
+// The loop does that after all if no worker has begun it in this time. In a storm one does within 4
+// ms.
+constexpr Duration kGapLayoutPatience = 20ms;
 // A commit counts as full at 1/256 of the disk, and at this size on large disks. The log reserves
 // space for one full commit.
 constexpr uint64_t kMaxFullCommitBytes = 8 * kMiB;

@@ -748,3 +748,5 @@ G, M, H, R and U are those of a later outside review. Some are still open; each 
 | [N4103](4103-n4103-bytes-written-leave-out-the-rest-of-a-block.md) | The count of bytes written leaves out the rest of a block |
 | [N4300](4300-n4300-a-second-read-of-a-failing-page-is-given-up-early.md) | A second read of a failing page is given up early |
 | [N4152](4152-n4152-a-read-skips-its-second-holder.md) | A late read from the pool skips its second holder |
+| [N4104](4104-n4104-a-commit-waits-for-stuck-workers.md) | A commit waits for workers that another VM's reads hold |
+| [N4253](4253-n4253-a-read-without-io-uring-crashes-the-daemon.md) | A read without io_uring crashes the daemon |

@@ -33,10 +33,10 @@ As the last guard, the library ends a QEMU that gives a processor `EFER.SVME` or
 
 A paged copy with both the name and the UUID of an unpaged guest still passed for its source. So the target now asks every host whether it has a stock QEMU of that UUID, and leaves the guest unpaged if one has. It does not ask if `--from` names the source. `paged_copy_test` and `NestingArrivals.test_beside_a_paged_copy_of_the_same_name` fail without that.
 
-An independent tester (a model) then showed that the target asked every host but itself, which misses a migration within one host. `PagedCopy.test_nor_on_the_targets_own` failed before. By reading, a host whose look at `/proc` had failed also said that it had none. That now counts as a yes, and has no test.
+An independent tester (a model) then showed that the target asked every host but itself, which misses a migration within one host. `PagedCopy.test_nor_on_the_targets_own` failed before. By reading, a host whose look at `/proc` had failed also said that it had none. That now counts as a yes, and has no test. So while one host cannot look, all such guests arrive unpaged.
 
 It costs each arrival with the host's processor one call to every host, which reads its `/proc`, and up to 2 s if one is silent.
 
 ## What is left
 
-The true source is still missed if its daemon is silent, is older than 0.5.0, or may not inspect that QEMU. The guard then fails the migration if the feature is in use, which saves the guest only with `return-path`. A guest that has yet to use the feature loses it. To take silence for a yes would close most of that, but one dead host would then unpage every such guest that moves, just when memory is short. Nor could any answer cover a source outside the cluster.
+The true source is still missed in a new host's first second, before etcd lists it, or if its daemon is silent, is older than 0.5.0, or may not inspect that QEMU. The guard then fails the migration if the feature is in use, which saves the guest only with `return-path`. A guest that has yet to use the feature loses it. To take silence for a yes would close most of that, but one dead host would then unpage every such guest that moves, just when memory is short. Nor could any answer cover a source outside the cluster.

@@ -13,7 +13,6 @@ MACHINE = "-name", "web", *UUID, "-chardev", "null,id=charmonitor", "-accel", "k
 class PagedCopy(BareGuestTest):
     def setUp(self) -> None:
         self.start_cluster(hosts=3, pool_nodes=0)
-        self.cluster.add_vm("other", size="1MiB", host=2)  # Only then is a new host sure to be listed in etcd.
         self.assertGreater(self.paged_bytes_of(EMULATOR, host=0), 0)
 
     def paged_bytes_of(self, program: object, *options: object, host: int) -> int:
@@ -28,11 +27,17 @@ class PagedCopy(BareGuestTest):
         self.assertEqual(self.paged_bytes_of(EMULATOR, *RESUMING, host=1), 0)
 
     def test_nor_on_another(self) -> None:
+        self.cluster.add_vm("other", size="1MiB", host=2)  # Only then is a new host sure to be listed in etcd.
         self.assertEqual(self.paged_bytes_of(QEMU, host=2), 0)
         self.assertEqual(self.paged_bytes_of(EMULATOR, *RESUMING, host=1), 0)
 
     def test_nor_on_the_targets_own(self) -> None:
         self.assertEqual(self.paged_bytes_of(QEMU, host=1), 0)
+        self.assertEqual(self.paged_bytes_of(EMULATOR, *RESUMING, host=1), 0)
+
+    @known_bug("N3608", "!= 0", is_race=True)
+    def test_nor_on_a_host_that_has_only_just_begun_to_serve(self) -> None:
+        self.assertEqual(self.paged_bytes_of(QEMU, host=2), 0)
         self.assertEqual(self.paged_bytes_of(EMULATOR, *RESUMING, host=1), 0)
 
     @known_bug("N3608", "!= 0")

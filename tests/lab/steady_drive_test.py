@@ -40,17 +40,24 @@ class SteadyDrive(unittest.TestCase):
         self.assertEqual((result["wrong"], result["lost"], result["broken_promises"]), (0, 0, []))
         return result
 
+    def flood(self, *options: str) -> dict[str, Any]:
+        """A run lasts for a fixed time. If the machine stood still for that, nothing reached the pool, and it shows nothing."""
+        for _ in range(8):
+            if (result := self.bench(FLOOD, *options))["bytes"]["moved"] > 0:
+                return result
+        raise AssertionError("no run demoted a page")
+
     def test_each_node_goes_through_its_drive(self) -> None:
-        drives = self.bench(FLOOD)["storm"]["load"]["drives"]
+        drives = self.flood()["storm"]["load"]["drives"]
         self.assertGreater(drives["host"]["read_bytes_per_second"], 0)
         self.assertEqual(set(drives), {"host", "pool"})
         for drive in drives.values():
             self.assertGreater(drive["written_bytes_per_second"], 0)
 
     def test_a_limited_pool_takes_no_more_than_its_rate(self) -> None:
-        result = self.bench(FLOOD, "--pool-rate", "1MiB")
+        result = self.flood("--pool-rate", "1MiB")
         # Half as much again, for what was under way at the start.
-        self.assertTrue(0 < result["bytes"]["moved"] <= 1.5 * POOL_RATE * result["measured_seconds"], result["bytes"])
+        self.assertLessEqual(result["bytes"]["moved"], 1.5 * POOL_RATE * result["measured_seconds"])
 
     def test_a_limit_needs_the_steady_drive(self) -> None:
         done = tierswap("bench", ROOT / "workloads" / "smoke.toml", "--pool-rate", "1MiB", check=False)

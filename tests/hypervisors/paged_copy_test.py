@@ -18,7 +18,11 @@ class PagedCopy(BareGuestTest):
     def paged_bytes_of(self, program: object, *options: object, host: int) -> int:
         return self.enterContext(Domain(self.cluster, [program, *MACHINE, *options], host)).paged_bytes()
 
+    def await_third_host(self) -> None:
+        self.cluster.add_vm("other", size="1MiB", host=2)  # Only then is a new host sure to be listed in etcd.
+
     def test_by_itself_it_is_the_source(self) -> None:
+        self.await_third_host()
         self.cluster.kill("host/2")
         self.assertGreater(self.paged_bytes_of(EMULATOR, *RESUMING, host=1), 0)
 
@@ -27,7 +31,7 @@ class PagedCopy(BareGuestTest):
         self.assertEqual(self.paged_bytes_of(EMULATOR, *RESUMING, host=1), 0)
 
     def test_nor_on_another(self) -> None:
-        self.cluster.add_vm("other", size="1MiB", host=2)  # Only then is a new host sure to be listed in etcd.
+        self.await_third_host()
         self.assertEqual(self.paged_bytes_of(QEMU, host=2), 0)
         self.assertEqual(self.paged_bytes_of(EMULATOR, *RESUMING, host=1), 0)
 
@@ -42,6 +46,7 @@ class PagedCopy(BareGuestTest):
 
     @known_bug("N3608", "!= 0")
     def test_nor_if_that_hosts_daemon_is_down(self) -> None:
+        self.await_third_host()
         self.assertEqual(self.paged_bytes_of(QEMU, host=2), 0)
         self.cluster.kill("host/2")
         self.assertEqual(self.paged_bytes_of(EMULATOR, *RESUMING, host=1), 0)

@@ -10,9 +10,9 @@ from tests.harness.processes import ROOT, tierswap
 
 POOL_RATE = 1 << 20
 
-# Its guest would send the pool many times that rate.
+# Its guest would send the pool 75 MB at once. The run outlasts any pause of the machine.
 FLOOD = f"""
-duration_s = 7
+duration_s = 31
 warmup_s = 1
 [cluster]
 hosts = 1
@@ -40,22 +40,16 @@ class SteadyDrive(unittest.TestCase):
         self.assertEqual((result["wrong"], result["lost"], result["broken_promises"]), (0, 0, []))
         return result
 
-    def flood(self, *options: str) -> dict[str, Any]:
-        """A run lasts for a fixed time. If the machine stood still for that, nothing reached the pool, and it shows nothing."""
-        for _ in range(8):
-            if (result := self.bench(FLOOD, *options))["bytes"]["moved"] > 0:
-                return result
-        raise AssertionError("no run demoted a page")
-
     def test_each_node_goes_through_its_drive(self) -> None:
-        drives = self.flood()["storm"]["load"]["drives"]
+        drives = self.bench(FLOOD)["storm"]["load"]["drives"]
         self.assertGreater(drives["host"]["read_bytes_per_second"], 0)
         self.assertEqual(set(drives), {"host", "pool"})
         for drive in drives.values():
             self.assertGreater(drive["written_bytes_per_second"], 0)
 
     def test_a_limited_pool_takes_no_more_than_its_rate(self) -> None:
-        result = self.flood("--pool-rate", "1MiB")
+        result = self.bench(FLOOD, "--pool-rate", "1MiB")
+        self.assertGreater(result["bytes"]["moved"], 0)
         # Half as much again, for what was under way at the start.
         self.assertLessEqual(result["bytes"]["moved"], 1.5 * POOL_RATE * result["measured_seconds"])
 

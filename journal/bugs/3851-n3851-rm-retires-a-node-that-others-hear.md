@@ -17,3 +17,7 @@ The simulator leaves this check out on purpose. It retires living hosts to show 
 **During an upgrade.** Pool nodes of 0.4.0 do not say whom they hear, and the first fix took that for "nobody". An independent tester (a model) retired a living, idle host that way, in 2 runs of 2. A node's silence about the host now counts only if it runs the command's own release, and any other gets the order refused. So a host that dies in the middle of an upgrade is retired after the pool nodes' step, or with the earlier command. The test is `test_pool_nodes_of_the_fourth_release_cannot_say_whom_they_hear`.
 
 **Limits.** An idle host without a pool writes nothing that the command could see. Nor is a pool node waited for that the command cannot reach, even if it reaches none: a host must be removable beside a dead pool, and a refused connection does not show which of the two it is.
+
+## Seen in a soak
+
+One soak in ten of `test_pool_nodes_of_the_fourth_release_cannot_say_whom_they_hear` retired the living host. All daemons had been stopped for 3.8 s, and the command for 4 s just after. By reading, no pool node answered that one round of questions, and the loop takes an empty round for "nobody hears it". **That is open.** Left to try: ask again until the command's own deadline, and refuse if a pool that exists has never answered.

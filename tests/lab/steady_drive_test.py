@@ -8,7 +8,7 @@ from typing import Any
 
 from tests.harness.processes import ROOT, tierswap
 
-POOL_RATE = 1 << 20
+POOL_RATE, UNDER_WAY = 512 << 10, 3 << 20
 
 # Its guest would send the pool 75 MB at once. The run outlasts any pause of the machine.
 FLOOD = f"""
@@ -48,10 +48,10 @@ class SteadyDrive(unittest.TestCase):
             self.assertGreater(drive["written_bytes_per_second"], 0)
 
     def test_a_limited_pool_takes_no_more_than_its_rate(self) -> None:
-        result = self.bench(FLOOD, "--pool-rate", "1MiB")
+        result = self.bench(FLOOD, "--pool-rate", "512KiB")
         self.assertGreater(result["bytes"]["moved"], 0)
-        # Half as much again, for what was under way at the start.
-        self.assertLessEqual(result["bytes"]["moved"], 1.5 * POOL_RATE * result["measured_seconds"])
+        # The report counts both copies.
+        self.assertLessEqual(result["bytes"]["moved"], 2 * POOL_RATE * result["measured_seconds"] + UNDER_WAY)
 
     def test_a_limit_needs_the_steady_drive(self) -> None:
         done = tierswap("bench", ROOT / "workloads" / "smoke.toml", "--pool-rate", "1MiB", check=False)

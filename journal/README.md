@@ -441,6 +441,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | Entry | Decided |
 |---|---|
 | [3950 A steady drive](3950-a-steady-drive.md) | A preloaded library gives each node of the benchmark one NVMe drive's pace |
+| [4000 A benchmark for storms](4000-a-benchmark-for-storms.md) | Where their time goes, before and after, with every run |
 | [4050 The onset of a storm](4050-the-onset-of-a-storm.md) | Workers slept on the address space's lock; counts of references replace a mapping |
 | [4100 Filling gaps off the loop](4100-filling-gaps-off-the-loop.md) | Workers lay out the blocks, and the cleaner sweeps further ahead |
 | [4101 Layouts that avoid gaps](4101-layouts-that-avoid-gaps.md) | None that can be had saves over 13% of the reads |
